@@ -53,7 +53,7 @@ async def test_each_group_inherits_the_residual_once(worker, tmp_path, jobs, exp
 
 
 @pytest.mark.parametrize("fields", [{"discard_residual": True}, {"marker": "second"}])
-async def test_outlier_or_task_with_another_id_inherits_nothing(worker, tmp_path, fields):
+async def test_rejected_box_or_task_with_another_id_inherits_nothing(worker, tmp_path, fields):
     async with run_site(worker, write_policy(tmp_path)):
         await train_version(worker, "ab", 0)
 
@@ -100,4 +100,4 @@ def test_groups_discard_the_residual_after_an_invalid_merged_update():
 
     scenario.apply(SplitJob([["x"], ["y"]]))
 
-    assert [scenario.get_job(name).discounted_boxes for name in "xy"] == [{"a"}, {"a"}]
+    assert [scenario.get_job(name).invalid_boxes for name in "xy"] == [{"a"}, {"a"}]

@@ -17,7 +17,6 @@ from lomara.protocol import box as control
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.tasks import TaskSpec
 from lomara.protocol.tensors import compute_digest, serialize_tensors
-from lomara.protocol.values import IntegerChanges
 from lomara.security.credentials import Credentials
 from lomara.security.identity import Identity
 from lomara.transport import messages
@@ -168,7 +167,9 @@ async def test_repeated_upload_gets_one_receipt_from_every_node(scenario: Scenar
     assert await first.receive(control.Receipt) == expected
 
 
-async def test_one_box_corrupts_no_tensor_of_the_first_version(scenario: Scenario) -> None:
+async def test_update_beyond_the_initial_limit_is_rejected_before_any_receipt(
+    scenario: Scenario,
+) -> None:
     def create_tensors(weight: float, step_count: int, index: int) -> memoryview:
         tensors = {
             "weight": np.full(100, weight, np.float32),
@@ -181,16 +182,15 @@ async def test_one_box_corrupts_no_tensor_of_the_first_version(scenario: Scenari
     *correct_boxes, faulty_box = [await scenario.join_box() for _ in range(4)]
     for box in correct_boxes[:2]:
         await box.upload(create_tensors(0.01, 2, 0), sample_count=10)
-    answer = await faulty_box.upload(create_tensors(90.0, 2**32, 2**32), sample_count=100_000)
+    answer = await faulty_box.upload(create_tensors(9000.0, 2**32, 2**32), sample_count=100_000)
     await correct_boxes[2].upload(create_tensors(0.01, 2, 0), sample_count=10)
 
-    assert isinstance(answer, control.Receipt)
+    assert "norm 90000 exceeds the limit 102.47" in answer.message
     assert await scenario.pull_published_values() == [pytest.approx(0.01, rel=1e-3)]
     tensors = scenario.client.pull_model(scenario.task, 1).to_numpy()
     assert (tensors["step_count"], tensors["indices"].tolist()) == (2, [7] * 4)
     manifest = scenario.client.get_manifest(scenario.task, 1)
-    assert manifest.integer_limits == IntegerChanges(2000, 0)
-    assert [update.is_outlier for update in manifest.updates] == [False, False, True, False]
+    assert [update.weight for update in manifest.updates] == [10] * 3
 
 
 async def test_sum_with_an_abandoned_member_is_rebuilt_without_it(scenario: Scenario) -> None:

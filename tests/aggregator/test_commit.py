@@ -91,10 +91,9 @@ def test_batch_is_due_at_the_earliest_flush_time_of_its_updates() -> None:
     assert list_leases(take_batches(committer, 3.0, is_expected=True)) == ["ab"]
 
 
-def test_batch_that_waits_for_memory_takes_the_later_updates_that_may_share_its_sum():
+def test_batch_that_waits_for_memory_takes_the_later_updates_up_to_its_maximum_size():
     committer = SumCommitter(max_batch_size=4)
-    updates = [Update(name, 1, 1.0, 1.0, {}) for name in "ab"]
-    updates += [Update("outlier", 1, 1.0, 1e6, {}), *(Update(x, 1, 1.0, 1.0, {}) for x in "cd")]
+    updates = [Update(name, 1, 1.0, 1.0, {}) for name in "abcde"]
     committer.add_update("key", updates[0], 0.0)
     (batch,) = committer.take_batches("key", 0.0)
     for update in updates[1:]:
@@ -102,5 +101,5 @@ def test_batch_that_waits_for_memory_takes_the_later_updates_that_may_share_its_
 
     committer.extend_batch(batch)
 
-    assert [update.lease for update in batch.updates] == ["a", "b", "c"]
-    assert committer.count_waiting_updates("key") == 2
+    assert [update.lease for update in batch.updates] == ["a", "b", "c", "d"]
+    assert committer.count_waiting_updates("key") == 1

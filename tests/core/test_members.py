@@ -18,7 +18,6 @@ from lomara.aggregation import (
 )
 from lomara.core import commands
 from lomara.core.leases import find_lease, get_answer
-from lomara.core.members import count_member_boxes
 from lomara.core.metrics import compute_means
 from lomara.core.splits import plan_member_split
 from lomara.leadership.controller import Controller
@@ -294,29 +293,11 @@ def test_only_the_empty_update_of_a_divisible_sum_is_refused():
     scenario = create_family(y={"min_updates": 2})
     empty, other = (link.Update(scenario.grant(box, "x"), 10, 10, 1.0, {}) for box in "ab")
     empty.members = {"y": link.MemberWeight(0, 0.0)}
-    report = link.SumStored(scenario.create_blob(), [empty, other], is_divisible=True)
+    report = link.SumStored(scenario.create_blob(), [empty, other])
     [verdict] = (x for x in scenario.report(report) if isinstance(x, link.SumVerdict))
 
     assert ([x.lease for x in verdict.rejected], verdict.acknowledged) == ([empty.lease], [])
     assert scenario.store_sum(other.lease).acknowledged == [other.lease]
-
-
-@pytest.mark.parametrize("is_split", [False, True])
-def test_update_without_samples_does_not_make_an_outlier_of_its_box_count(is_split):
-    scenario = create_family(y={"min_updates": 3})
-    scenario.join("d")
-    late = scenario.grant("d", "x")
-    publish_first_version(scenario)
-    assert upload_update(scenario, late, y=0)
-    for box in "bc":
-        upload_update(scenario, scenario.grant(box, "x"))
-    if is_split:
-        scenario.apply(commands.SplitJob([["x"], ["y"]]))
-    upload_update(scenario, scenario.grant("d", "y"), 10**15)
-    scenario.advance(1000)
-
-    assert scenario.get_job("y").sealed_round is None
-    assert count_member_boxes(scenario.get_job("y").open_round, "y") == 2
 
 
 def test_member_can_end_before_a_round_that_lacks_its_own_minimum():

@@ -2,35 +2,15 @@
 
 import numpy as np
 import pytest
-from core.test_outliers import OutlierScenario
 from core.test_state_machine import FAMILY, Scenario
 
 from lomara.core import commands
 from lomara.core.jobs import split_job
 from lomara.core.leases import find_lease
-from lomara.core.metrics import compute_means
 from lomara.protocol import link
 from lomara.protocol.box import Evaluation
 from lomara.protocol.tasks import TaskSpec
 from lomara.protocol.tensors import describe_model, serialize_tensors
-from lomara.protocol.values import get_non_finite_marker
-
-MARKER = get_non_finite_marker("loss")
-
-
-@pytest.mark.parametrize("outlier_box", ["a", "c"])
-@pytest.mark.parametrize(("sample_count", "norm"), [(10, 1e6), (10**9, 1.0)])
-def test_training_metrics_omit_an_outlier(outlier_box, sample_count, norm):
-    scenario, losses = OutlierScenario(), iter([1.0, 3.0])
-    for box, lease in [(box, scenario.grant(box)) for box in "abc"]:
-        values = (sample_count, norm, 500.0) if box == outlier_box else (10, 1.0, next(losses))
-        count, box_norm, loss = values
-        update = link.Update(lease, count, count, box_norm, {"task": {"loss": loss}})
-        scenario.upload_updates([update])
-
-    assert len(scenario.publish()) == 3
-
-    assert compute_means(scenario.state.tasks["task"].versions[1].metrics) == {"loss": 2.0}
 
 
 def submit_family(**trunk_values):
@@ -71,17 +51,3 @@ def test_member_that_keeps_its_trunk_is_evaluated():
     split_job(scenario.context, scenario.get_job("first"), [["first"], ["different"]])
 
     assert list_evaluated_tasks(scenario, scenario.grant("a", "different")) == ["different"]
-
-
-@pytest.mark.parametrize("diverged_box", ["a", "c"])
-@pytest.mark.parametrize(("norm", "expected_count"), [(1e6, 0), (1.0, 1)])
-def test_non_finite_count_omits_an_outlier(diverged_box, norm, expected_count):
-    scenario = OutlierScenario()
-    for box, lease in [(box, scenario.grant(box)) for box in "abc"]:
-        box_norm, name = (norm, MARKER) if box == diverged_box else (1.0, "loss")
-        scenario.upload_updates([link.Update(lease, 10, 10, box_norm, {"task": {name: 1.0}})])
-
-    assert len(scenario.publish()) == 3
-
-    version = scenario.state.tasks["task"].versions[1]
-    assert version.metrics["loss"].non_finite_count == expected_count

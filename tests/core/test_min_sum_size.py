@@ -336,27 +336,6 @@ def test_sum_waits_for_a_box_that_could_form_no_other_sum(known_boxes):
     assert not site.is_deferred(leases + site.hold_updates("c"))
 
 
-@pytest.mark.parametrize(
-    ("own_boxes", "witnesses", "is_deferred"),
-    [("abc", "yz", True), ("abc", "y", False), ("abc", "", False), ("ab", "yz", False)],
-)
-def test_sum_waits_for_the_box_that_must_replace_an_outlier(own_boxes, witnesses, is_deferred):
-    site = Site(2, f"{own_boxes}{witnesses}x")
-    site.submit(min_updates=3 + len(witnesses))
-    leases = site.hold_updates("ab")
-    origin = link.SumOrigin(site.get_job().model_id, site.get_job().task_ids)
-    for box in f"{witnesses}x":
-        site.state.boxes[box].site = "other"
-        update = link.Update(*site.hold_updates(box), 10, 10, 1e6 if box == "x" else 1.0, {})
-        site.report(link.SumStored(site.create_blob(), [update], origin))
-    site.advance(MAX_HOLD_SECONDS)
-
-    assert site.get_job().open_round.outlier_boxes == {"x"}
-    assert site.is_deferred(leases) == is_deferred
-    if is_deferred:
-        assert not site.is_deferred(leases + site.hold_updates("c"))
-
-
 @pytest.mark.parametrize(("empty_members", "is_deferred"), [("yy", False), ("xy", True)])
 def test_member_without_samples_defers_no_sum_that_completes_another(empty_members, is_deferred):
     site = Site(3, "abcde")

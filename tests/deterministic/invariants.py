@@ -3,6 +3,8 @@
 from collections import Counter
 
 from lomara.core.demand import compute_demand
+from lomara.core.limits import MAX_REJECTION_COUNT
+from lomara.core.norm_sample import MAX_SAMPLE_SIZE
 from lomara.core.state import ClusterState
 
 
@@ -62,18 +64,17 @@ def _validate_jobs(state: ClusterState) -> None:
         task = state.tasks[job.tasks[0]]
         is_spent = task.info.privacy and task.info.privacy.last_version == task.versions[-1].number
         for current in filter(None, (job.open_round, job.sealed_round)):
-            assert current.boxes == {entry.lease.partition(":")[0] for entry in current.entries}
+            counted = [entry for entry in current.entries if not entry.is_outlier]
+            assert current.boxes == {entry.lease.partition(":")[0] for entry in counted}
             bases = Counter((x.lease.partition(":")[0], x.staleness) for x in current.entries)
             round_count = 2 if is_spent else 1
             assert max(bases.values(), default=0) <= round_count, "a box trained a version twice"
             ends = [0, *(item.end_index for item in current.sums)]
             assert [item.start_index for item in current.sums] == ends[:-1]
+        assert len(job.norms.boxes) <= MAX_SAMPLE_SIZE
+        assert len(job.norm_rejections) <= MAX_REJECTION_COUNT
         if job.sealed_round:
-            counted = [x for x in job.sealed_round.entries if not x.is_outlier]
-            boxes = {entry.lease.partition(":")[0] for entry in counted}
             assert job.sealed_round.box_count >= job.spec.min_updates
-            # A round that format 2 sealed has no outlier_boxes.
-            assert len(boxes) == job.sealed_round.box_count or not job.sealed_round.outlier_boxes
 
 
 def _validate_references(state: ClusterState) -> None:
@@ -87,7 +88,6 @@ def _validate_references(state: ClusterState) -> None:
         expected.update((job.model_id, job.optimizer_state_id, job.trunk_id))
         for current in filter(None, (job.open_round, job.sealed_round)):
             expected.update(item.blob_id for item in current.sums)
-            expected.update(held.sum.blob_id for held in current.held_sums)
     expected.update(bundle.blob_id for bundle in state.bundles.values())
     del expected[None]
     assert {blob.id: blob.reference_count for blob in state.blobs.values()} == dict(expected)

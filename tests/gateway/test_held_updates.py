@@ -111,9 +111,7 @@ async def test_old_disk_counts_nothing_twice_and_an_empty_one_gives_a_rejection(
     await lost.connect(lost.connector.control_addresses[0], (lost.grant.lease,))
     lost.send(Resolve(lost.grant.lease))
     assert isinstance(await lost.receive(Receipt | Rejection), Rejection)
-    # The leader divides the sum, because the third box could make an outlier of either update.
-    sums = sorted(map(sorted, gateway.list_sent_sums()))
-    assert sums == [["disk-0"], ["disk-0", "disk-1"], ["disk-1"]]
+    assert gateway.list_sent_sums() == [{"disk-0", "disk-1"}]
     assert await cancel_and_pull(client, "disk") == pytest.approx(2)
 
 
@@ -140,7 +138,9 @@ async def test_min_sum_size_holds_back_a_small_sum_and_closes_the_centre(
     assert client.get_version("private").metrics == {"loss": pytest.approx(3)}
 
 
-async def test_unequal_updates_share_a_sum_without_the_outlier(client, start_gateway, create_box):
+async def test_unequal_updates_share_a_sum_without_the_rejected_one(
+    client, start_gateway, create_box
+):
     gateway = start_gateway("unequal", min_sum_size=2)
     submit_task(client, "unequal", min_updates=2, target_updates=2)
     boxes = await start_leases(create_box, "unequal", 3)

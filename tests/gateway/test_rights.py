@@ -18,7 +18,7 @@ from lomara.protocol.link_version import (
     encode_hello,
 )
 from lomara.protocol.tensors import compute_digest, encode_update, parse_layout, view_tensors
-from lomara.protocol.values import Blob, IntegerChanges
+from lomara.protocol.values import Blob
 from lomara.security.credentials import Credentials
 from lomara.transport.messages import Continue, Download, GetBlob, PutSum, SumAccepted, SumMember
 from lomara.transport.pool import ConnectionPool, receive_reply
@@ -61,11 +61,9 @@ class Sites:
         request = PutSum(len(total), compute_digest(total), members or [self.create_member()])
         return await self.send_request(request, total)
 
-    def create_member(self, box=None):
-        norm = float(np.sqrt(view_tensors(self.own_box.model)["weight"].size))
-        return SumMember(
-            (box or self.own_box).grant.ticket, 10, norm, {}, None, IntegerChanges(1, 0)
-        )
+    def create_member(self, box=None, step=1.0):
+        norm = step * float(np.sqrt(view_tensors(self.own_box.model)["weight"].size))
+        return SumMember((box or self.own_box).grant.ticket, 10, norm, {}, None)
 
     async def send_reports(self, reports, name=None):
         """Return the orders until the reports are committed, or None if the link ends first."""
@@ -121,7 +119,8 @@ async def test_sum_is_bounded_by_its_members(sites):
     for arguments, message in (
         ({"step": 1.01}, "norm .* exceeds"),
         ({"step": np.nan}, "norm nan"),
-        ({"count_step": 2}, "integer tensor 'count'"),
+        ({"count_step": 2**33}, "integer tensor 'count'"),
+        ({"step": 1e9, "members": [sites.create_member(step=1e9)]}, "that their tickets allow"),
         ({"members": [sites.create_member()] * 2}, "lists a lease twice"),
     ):
         with pytest.raises(LomaraError, match=message):

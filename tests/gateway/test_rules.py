@@ -13,7 +13,6 @@ from lomara.gateway.flush import GatewayFlushRule, compute_send_time
 from lomara.gateway.policy import GatewayPolicy, load_gateway_policy
 from lomara.gateway.privacy import SumGroups, omit_rare_heads, pool_updates
 from lomara.gateway.sums import GatewaySumWriter
-from lomara.gateway.verdicts import SiteMagnitudes, Verdicts
 from lomara.protocol.box import Evaluation
 from lomara.protocol.clock import REAL_TIME_CLOCK
 from lomara.protocol.errors import LomaraError
@@ -21,8 +20,6 @@ from lomara.protocol.gateways import get_pool_id
 from lomara.protocol.link import (
     DueEvaluations,
     MemberWeight,
-    OutlierReference,
-    OutlierTerms,
     RoundDeadline,
     Update,
 )
@@ -95,8 +92,8 @@ def test_round_that_waits_gets_the_update_at_once():
     assert get_send_time(17, deadline=RoundDeadline(0.0, 300.0, 3, False)) == 17
 
 
-def test_outlier_and_repeated_box_do_not_fill_a_sum():
-    updates = [create_update("a:1"), create_update("a:2"), create_update("b:1", norm=1e6)]
+def test_repeated_box_does_not_fill_a_sum():
+    updates = [create_update("a:1"), create_update("a:2")]
 
     assert list_groups(SumGroups(2), updates) == []
     assert list_groups(SumGroups(2), [*updates, create_update("c:1")]) == [{"a:1", "a:2", "c:1"}]
@@ -164,41 +161,10 @@ def test_pooled_update_keeps_its_non_finite_marker():
     assert pooled == [{"loss": 2}, {"loss": 2}, {"not_finite.loss": 1}]
 
 
-def derive_verdicts(updates, model_norm, scale_limit):
-    """Judge the first updates of a task as a gateway does."""
-    magnitudes = SiteMagnitudes()
-    for update in updates:
-        magnitudes.add_update(0, update)
-    terms = OutlierTerms(-3, model_norm, scale_limit, None, None, len(updates))
-    verdicts = magnitudes.judge_updates(OutlierReference(terms, {}, 3, False, False))
-    verdicts.provisional_leases.clear()  # Its round is due.
-    return verdicts
-
-
 def test_large_hospital_shares_a_sum_with_small_ones():
     updates = [create_update(f"{count}:1", count / 100, count) for count in (20, 30, 90_000)]
-    verdicts = derive_verdicts(updates, 0.0, 10.0)
 
-    assert list(map(len, SumGroups(3).partition(updates, 100, verdicts))) == [3]
-
-
-@pytest.mark.parametrize(
-    ("norms", "model_norm", "expected_boxes"),
-    [
-        ((1, 1, 0.02), 0.0, "abc"),
-        ((1, 1, 1, 0), 0.0, "abcd"),
-        ((1, 1, 0.02, 1e6), 0.0, "abc"),
-        ((1, 0.02, 0.02), 0.0, ""),
-        ((1, 0.02, 0.02), 4.0, "abc"),
-        ((1, 0, 0), 0.0, "abc"),
-    ],
-)
-def test_norms_decide_which_updates_share_a_sum(norms, model_norm, expected_boxes):
-    updates = [create_update(f"{box}:1", norm) for box, norm in zip("abcd", norms, strict=False)]
-
-    groups = SumGroups(3).partition(updates, 100, derive_verdicts(updates, model_norm, 10.0))
-
-    assert "|".join("".join(item.lease[0] for item in group) for group in groups) == expected_boxes
+    assert list(map(len, SumGroups(3).partition(updates, 100))) == [3]
 
 
 def test_head_of_too_few_boxes_has_no_weight_in_the_sum():
@@ -207,33 +173,6 @@ def test_head_of_too_few_boxes_has_no_weight_in_the_sum():
 
     for update in omit_rare_heads(updates, ("task", "rare"), 2):
         assert (update.get_member_weight("task"), update.get_member_weight("rare")) == (10, 0)
-
-
-@pytest.mark.parametrize(
-    ("norms", "outliers", "provisional", "expected_boxes"),
-    [
-        ((1, 1, 0.02), "", "", "abc"),
-        ((1, 1, 1, 0), "", "", "abcd"),
-        ((1, 1, 0.02, 1e6), "d", "", "abc"),
-        ((1, 0.02, 0.02), "a", "", ""),
-        ((1, 0.02, 0.02), "", "", "abc"),
-        ((1, 0, 0), "", "", "abc"),
-        ((1, 1, 1, 1), "a", "a", ""),
-        ((1,) * 7, "", "a", "bcd"),
-        ((1,) * 6, "abc", "", "def|abc"),
-    ],
-)
-def test_small_update_joins_a_sum_and_an_outlier_does_not(
-    norms, outliers, provisional, expected_boxes
-):
-    verdicts = Verdicts(
-        {f"{box}:1" for box in outliers}, provisional_leases={f"{box}:1" for box in provisional}
-    )
-    updates = [create_update(f"{box}:1", norm) for box, norm in zip("abcdefg", norms, strict=False)]
-
-    groups = SumGroups(3).partition(updates, 100, verdicts)
-
-    assert "|".join("".join(item.lease[0] for item in group) for group in groups) == expected_boxes
 
 
 @pytest.mark.parametrize(("min_sum_size", "box_count"), [(5, 5), (5, 9), (5, 11), (64, 64)])

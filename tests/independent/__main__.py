@@ -203,7 +203,7 @@ def summarize_record(record: Record) -> Json:
         "agent_answers": Counter(answer for _, answer in record.agent_answers),
         "suspension_count": sum(not mbps for lease in leases for _, mbps in lease.slices),
         "slice_change_count": sum(len(lease.slices) for lease in leases),
-        "outlier_count": sum(lease.is_faulty and bool(lease.receipt_time) for lease in leases),
+        "faulty_update_count": sum(lease.is_faulty and bool(lease.answers) for lease in leases),
         "sum_count": len(record.sums),
         "site_receipt_counts": Counter(lease.site for lease in leases if lease.receipt_time),
         "read_count": len(record.reads),

@@ -11,7 +11,6 @@ from independent.record import Json, Record, Tensors
 
 FLOAT_TOLERANCE = 1e-5
 FLOAT32_EPSILON = 2.0**-23
-MAX_OUTLIER_STEP = 1e-3  # Of the step of an ordinary update.
 # A statistic of correct noise is further from its mean with a probability of 2e-9.
 MAX_DEVIATION_COUNT = 6.0
 OPTIMIZER_DEFAULTS = {"name": "fedavg", "momentum": 0.9, "second_moment_decay": 0.99}
@@ -53,12 +52,8 @@ def _sum_updates(record: Record, task: str, number: int) -> tuple[Tensors, int, 
         weight = sample_count / math.sqrt(1 + max(staleness, 0))
         if not 0 <= staleness <= spec["max_staleness"]:
             errors.append(f"{entry['lease']} is in version {number} with {staleness=}")
-        if entry.get("is_outlier", False) != lease.is_faulty:
-            errors.append(f"{task} {number} has {entry}, whose is_faulty={lease.is_faulty}")
         if lease.is_faulty:
-            sample_count, weight = 0, entry["weight"]
-            if weight * lease.update.scale > MAX_OUTLIER_STEP * version.manifest["total_weight"]:
-                errors.append(f"the weight of the outlier {entry} is not negligible")
+            errors.append(f"{task} {number} has {entry}, whose norm is beyond the default limit")
         if not math.isclose(weight, entry["weight"]):
             errors.append(f"{entry} should have {weight=}")
         divisor += sample_count

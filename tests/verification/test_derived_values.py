@@ -101,17 +101,6 @@ CASES = {
             create_version("a", 1, 20, ["box-0:1", "box-0:2"]),
         ],
     ),
-    "false outlier": ("exactly_once", "is no outlier", create_outlier_round((2.0, 100, 1e-9))),
-    "false outlier beside a true one": (
-        "exactly_once",
-        "box-2:1 is no outlier",
-        create_outlier_round((1000.0, 100, 1e-4), (2.0, 100, 1e-9)),
-    ),
-    "outlier at full weight": (
-        "exactly_once",
-        "expected at most",
-        create_outlier_round((1000.0, 100, 100)),
-    ),
     "only outliers": (
         "minimum",
         "from 0 boxes",
@@ -136,7 +125,7 @@ def test_violation_is_reported(promise, text, events):
         [(1000.0, 100, 1e-4), (1.0, 50, 5e-5)],  # One sum, whose members share its verdict.
     ],
 )
-def test_recorded_outlier_may_have_a_negligible_weight(outliers):
+def test_history_of_an_earlier_release_may_have_reduced_weights(outliers):
     events = create_outlier_round(*outliers)
 
     assert check_events(SETUP, events).promises["exactly_once"].verdict == "kept"

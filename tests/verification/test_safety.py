@@ -32,12 +32,12 @@ def create_sketched_round(sketch):
     ]
 
 
-def create_pending_outlier(sketch, sample_count=1, outliers=("box-1:1",), **keys):
-    """Task b lacks its second box if the claim that it sent an outlier is true."""
+def create_pending_minimum(**keys):
+    """Task b has acknowledged its two updates, so both count, however much they differ."""
     leases = [*create_lease("box-0:1", "b", 1, 10), *create_lease("box-1:1", "b", 1, 10)]
     leases[1] = replace(leases[1], sample_count=1, sketch={"b": [4.0]})
-    leases[4] = replace(leases[4], sample_count=sample_count, sketch={"b": [sketch]})
-    return [leases, history.Pending(601, "b", ["box-0:1", "box-1:1"], outliers=[*outliers], **keys)]
+    leases[4] = replace(leases[4], sample_count=1001, sketch={"b": [1e9]})
+    return [leases, history.Pending(601, "b", ["box-0:1", "box-1:1"], **keys)]
 
 
 def create_failed_lease(lease, task, start_time, end_time, **keys):
@@ -90,11 +90,11 @@ BROKEN_CASES = {
         "did not publish",
         [LEASE, history.TaskStop(50, "a"), history.Pending(101, "a", ["box-0:1"])],
     ),
-    "false outlier": ("exactly_once", "has not published", create_pending_outlier(8.0)),
-    "false outliers of a cancelled task": (
+    "overdue minimum": ("exactly_once", "has not published", create_pending_minimum()),
+    "minimum of a cancelled task": (
         "exactly_once",
         "did not publish",
-        create_pending_outlier(8.0, outliers=("box-0:1", "box-1:1"), is_cancelled=True),
+        create_pending_minimum(is_cancelled=True),
     ),
     "wrong tensors": ("exactly_once", "is wrong", create_sketched_round([7.001])),
     "gap": ("versions", "after version 0", [LEASE, replace(VERSION, version=2)]),
@@ -189,13 +189,6 @@ BROKEN_CASES = {
 KEPT_CASES = {
     "two rounds": [LEASE, VERSION, SECOND_LEASE, SECOND_VERSION, create_read(2, 41, 42)],
     "pending": [LEASE, history.Pending(101, "a", ["box-0:1"])],
-    "pending outlier": [LEASE, history.Pending(601, "a", ["box-0:1"], outliers=["box-0:1"])],
-    "outlier of a cancelled task": [
-        LEASE,
-        history.Pending(101, "a", ["box-0:1"], is_cancelled=True, outliers=["box-0:1"]),
-    ],
-    "outlier by its norm": create_pending_outlier(121.0),
-    "outlier by its sample count": create_pending_outlier(4.0, 1001, is_cancelled=True),
     "lost receipt": [LEASE[:2], VERSION],
     "repeated receipt": [LEASE, VERSION, history.Ack(90, "box-0:1")],
     "right tensors": create_sketched_round([7.0]),

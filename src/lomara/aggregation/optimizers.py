@@ -35,7 +35,6 @@ from lomara.protocol.tensors.norms import (
     sum_block_squares,
     sum_unmasked_squares,
 )
-from lomara.protocol.values import IntegerChanges
 
 _STATE_METADATA = {"format": "lomara-optimizer-state", "format_version": "1"}
 _DEFAULT_LEARNING_RATES = {"fedavg": 1.0, "fedavgm": 1.0, "fedadam": 0.01}
@@ -66,7 +65,6 @@ class _TensorStep(NamedTuple):
     bases: list[WeightedBase] | None  # Of a statistic. Without any, it does not change.
     is_variance: bool
     may_be_variance: bool
-    max_integer_change: float
     min_mask_magnitude: float
 
 
@@ -79,7 +77,6 @@ def aggregate_round(
     *,
     members: Sequence[Member] = (),
     optimizer_members: Sequence[Member] = (),
-    integer_limits: IntegerChanges | None = None,
     variance_tensors: tuple[str, ...] = (),
     head_rules: Mapping[str, HeadRules] | None = None,
     statistics: StatisticsPlan | None = None,
@@ -117,8 +114,6 @@ def aggregate_round(
             statistic_names.append(name)
         else:
             optimizers[name] = optimizer
-    if add_noise:
-        integer_limits = IntegerChanges(0, 0)
     history = None
     if statistics and statistic_names:
         history = BaseHistory(
@@ -150,9 +145,6 @@ def aggregate_round(
             bases=bases.get(name),
             is_variance=matches_any(parse_job_name(name, members)[1], variance_patterns),
             may_be_variance=has_unknown_variances and len(entry.shape) == 1,
-            max_integer_change=_get_integer_limit(
-                rules[name].integer_limits or integer_limits, entry.element_count
-            ),
             min_mask_magnitude=choose_min_mask_magnitude(current) if optimizers[name] else math.inf,
         )
         starts = range(0, step.current.size, BLOCK_SIZE)
@@ -161,12 +153,6 @@ def aggregate_round(
     model_norm = math.sqrt(min(sum(squares), sys.float_info.max))
     base_versions = statistics.kept_versions if statistics and statistic_names else None
     return AggregationResult(output, model_norm, output_state, base_versions)
-
-
-def _get_integer_limit(limits: IntegerChanges | None, element_count: int) -> float:
-    if limits is None:
-        return math.inf
-    return limits.counter if element_count == 1 else limits.table
 
 
 def _get_moment_names(optimizer: OptimizerSpec | None) -> tuple[str, ...]:
@@ -210,8 +196,8 @@ def _aggregate_blocks(
         for step, indices in blocks:
             current, output = step.current[indices], step.output[indices]
             if step.optimizer is None:
-                mean, limit = step.total[indices] / step.total_weight, step.max_integer_change
-                output[:] = _add_rounded(current, mean.clip(-limit, limit))
+                mean = step.total[indices] / step.total_weight
+                output[:] = current if add_noise else _add_rounded(current, mean)
                 continue
             total = step.total[indices]
             if add_noise:

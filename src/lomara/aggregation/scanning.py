@@ -5,7 +5,8 @@ import math
 import numpy as np
 
 from lomara.aggregation.blocks import Block, decode_block, get_scratch, plan_blocks
-from lomara.aggregation.validation import MAX_INTEGER_DELTA, MAX_UPDATE_NORM, get_max_magnitude
+from lomara.aggregation.validation import MAX_INTEGER_DELTA, get_max_magnitude
+from lomara.protocol.limits import MAX_UPDATE_NORM
 from lomara.protocol.tasks import Encoding
 from lomara.protocol.tensors import Layout, create_hasher, get_update_layout
 from lomara.protocol.tensors.norms import sum_block_squares

@@ -6,14 +6,12 @@ from collections.abc import Sequence
 import numpy as np
 
 from lomara.aggregation.blocks import get_sum_layout, plan_blocks
-from lomara.aggregation.composition import find_head_tasks
-from lomara.aggregation.integers import list_integer_tensors
 from lomara.aggregation.validation import MAX_INTEGER_DELTA, compute_digest_and_norm
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.link import Update
 from lomara.protocol.tensors import Buffer, Layout
+from lomara.protocol.tensors.dtypes import is_integer
 from lomara.protocol.tensors.layout import view_components
-from lomara.protocol.values import TRUNK_PART, IntegerChanges
 
 # Norms are accumulated in float32 blocks, in which the squares of tiny values underflow.
 _RELATIVE_TOLERANCE = 1e-3
@@ -38,16 +36,12 @@ def validate_sum(
         raise LomaraError(
             "invalid", f"the sum's norm {norm:.6g} exceeds the {max_norm:.6g} of its members"
         )
-    changes = [(item.max_weight, item.integer_changes or IntegerChanges(0, 0)) for item in updates]
-    head_tasks = find_head_tasks(model_layout) if any(x.parts for _, x in changes) else {}
-    for name in list_integer_tensors(model_layout):
+    max_change = MAX_INTEGER_DELTA * math.fsum(item.max_weight for item in updates)
+    for name, entry in model_layout.tensors.items():
+        if not (is_integer(entry.dtype) and entry.element_count):
+            continue
         values = view_components(total, layout.tensors[name])
-        parts = ((weight, x.get_part(head_tasks.get(name, TRUNK_PART))) for weight, x in changes)
-        max_change = math.fsum(
-            weight * min(item.counter if values.size == 1 else item.table, MAX_INTEGER_DELTA)
-            for weight, item in parts
-        )
         if not np.abs(values).max() <= max_change * (1 + _RELATIVE_TOLERANCE):
             raise LomaraError(
-                "invalid", f"the sum changes integer tensor {name!r} by more than its members"
+                "invalid", f"the sum changes integer tensor {name!r} by more than its members can"
             )

@@ -8,6 +8,7 @@ import numpy as np
 
 from lomara.aggregation.blocks import Block, decode_block, get_scratch, plan_blocks
 from lomara.protocol.errors import LomaraError
+from lomara.protocol.limits import MAX_UPDATE_NORM, describe_excess
 from lomara.protocol.tasks import Encoding
 from lomara.protocol.tensors import (
     Array,
@@ -24,8 +25,6 @@ from lomara.protocol.tensors.layout import format_names, get_header_size, view_c
 from lomara.protocol.tensors.norms import sum_block_squares, sum_squares
 from lomara.protocol.tensors.updates import SCALES_TENSOR, get_scale_ranges
 
-# With weights of at most 1e15, a float32 sum of 1e8 updates of this norm is still finite.
-MAX_UPDATE_NORM = 1e15
 # Integer deltas are bounded apart from the norm: counters would dominate its median. This admits
 # any change of a 32-bit tensor, and keeps one update from saturating a 64-bit counter.
 MAX_INTEGER_DELTA = 2**32
@@ -34,6 +33,16 @@ MAX_INTEGER_DELTA = 2**32
 class ValidatedUpdate(NamedTuple):
     digest: str
     norm: float  # L2 norm of the decoded floating-point deltas.
+
+
+class NormLimitError(LomaraError):
+    """The update is well-formed and finite, but its norm exceeds max_norm."""
+
+    def __init__(self, norm: float, max_norm: float, largest_tensor: str) -> None:
+        self.norm = norm
+        self.detail = f"its largest tensor is {largest_tensor!r}"
+        description = describe_excess(norm, max_norm, "max_update_norm")
+        super().__init__("invalid", f"{description}; {self.detail}")
 
 
 def get_max_update_size(model_layout: Layout, encoding: Encoding) -> int:
@@ -67,11 +76,7 @@ def validate_update(
         name = _find_largest_tensor(update, layout, model_layout)
         if not math.isfinite(norm):
             raise LomaraError("invalid", f"tensor {name!r} of the update has NaN or infinity")
-        raise LomaraError(
-            "invalid",
-            f"the update's norm {norm:.6g} exceeds max_update_norm={limit:.6g}; "
-            f"its largest tensor is {name!r}",
-        )
+        raise NormLimitError(norm, limit, name)
     _check_integer_deltas(update, layout)
     return ValidatedUpdate(digest, norm)
 

@@ -11,7 +11,6 @@ from dataclasses import dataclass
 from itertools import islice
 from typing import Generic, TypeVar
 
-from lomara.core.outliers import partition_updates
 from lomara.protocol.box import Receipt, Rejection
 from lomara.protocol.link import SumStored, SumVerdict, Update
 
@@ -34,23 +33,20 @@ class _Queue:
     retry_time: float = 0.0
 
 
+def _create_single_group(updates: Sequence[Update]) -> list[list[Update]]:
+    return [list(updates)]
+
+
 class SumCommitter(Generic[Key]):
     """Only updates with equal keys share a sum. max_batch_size=1 replicates each update."""
 
     def __init__(
         self,
         max_batch_size: int = MAX_BATCH_SIZE,
-        partition: Callable[[Sequence[Update]], list[list[Update]]] = partition_updates,
-        *,
-        is_divisible: bool = True,
+        partition: Callable[[Sequence[Update]], list[list[Update]]] = _create_single_group,
     ) -> None:
-        """`partition` divides updates into sums. Those that it leaves out keep waiting.
-
-        With is_divisible, the leader may demand a sum of its own for an update.
-        """
-        self._partition_shared = partition
-        self._is_divisible = is_divisible
-        self._separated_leases: set[str] = set()
+        """`partition` divides updates into sums. Those that it leaves out keep waiting."""
+        self._partition = partition
         self._max_batch_size = max_batch_size
         self._queues: dict[Key, _Queue] = {}
         self._storing_counts: Counter[Key] = Counter()
@@ -58,6 +54,9 @@ class SumCommitter(Generic[Key]):
 
     def count_waiting_updates(self, key: Key) -> int:
         return len(self._queues[key].updates) if key in self._queues else 0
+
+    def list_waiting_updates(self, key: Key) -> list[Update]:
+        return list(self._queues[key].updates.values()) if key in self._queues else []
 
     def list_ungrouped_leases(self, key: Key) -> list[str]:
         """Return the waiting leases that can be in no sum unless others arrive."""
@@ -92,7 +91,6 @@ class SumCommitter(Generic[Key]):
         queue = self._queues.get(key)
         if queue is None or queue.updates.pop(lease_id, None) is None:
             return False
-        self._separated_leases.discard(lease_id)
         if not queue.updates:
             del self._queues[key]
         return True
@@ -136,7 +134,6 @@ class SumCommitter(Generic[Key]):
     def record_stored(self, batch: Batch[Key], report: SumStored) -> None:
         """The batch's sum is fsynced on report.blob.nodes, and the caller sends the report."""
         self._finish_storing(batch)
-        report.is_divisible = self._is_divisible
         self._unanswered[report.blob.id] = (batch, report)
 
     def record_failure(self, batch: Batch[Key], now: float) -> None:
@@ -151,22 +148,15 @@ class SumCommitter(Generic[Key]):
         answers: list[Receipt | Rejection] = [*map(Receipt, verdict.acknowledged)]
         answers += verdict.rejected
         decided = {answer.lease for answer in answers}
-        self._separated_leases.update(verdict.separated)
-        self._separated_leases -= decided
         if undecided := [update for update in batch.updates if update.lease not in decided]:
             # Without a changed member the blob itself was refused, which could happen again.
-            retry_time = now if answers or verdict.separated else now + RETRY_SECONDS
+            retry_time = now if answers else now + RETRY_SECONDS
             self._return_updates(batch.key, undecided, retry_time)
         return answers
 
     def list_unanswered_reports(self) -> list[SumStored]:
         """Return the reports to repeat on a new link, because verdicts may have been lost."""
         return [report for _, report in self._unanswered.values()]
-
-    def _partition(self, updates: Sequence[Update]) -> list[list[Update]]:
-        shared = [update for update in updates if update.lease not in self._separated_leases]
-        groups = self._partition_shared(shared) if shared else []
-        return groups + [[update] for update in updates if update.lease in self._separated_leases]
 
     def _take_batches(self, key: Key, queue: _Queue) -> list[Batch[Key]]:
         groups = self._partition(list(islice(queue.updates.values(), self._max_batch_size)))

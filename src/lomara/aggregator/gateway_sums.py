@@ -5,17 +5,16 @@ import contextlib
 import time
 from collections import Counter
 from collections.abc import AsyncIterator
+from statistics import fmean
 from weakref import WeakValueDictionary
 
 from lomara.aggregation import get_sum_layout
 from lomara.aggregation.sum_validation import validate_sum
-from lomara.aggregation.validation import MAX_UPDATE_NORM
 from lomara.aggregator.access import Peer
 from lomara.aggregator.context import SUM_MEMORY_SHARE, WorkerContext
 from lomara.aggregator.sums import ReplicatedSumStore
 from lomara.aggregator.tickets import Ticket
 from lomara.aggregator.uploads import check_declared_values, create_update
-from lomara.core.magnitudes import NORM_FACTOR, NORM_TOLERANCE
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.link import SumStored, Update
 from lomara.protocol.tensors import Layout
@@ -33,6 +32,22 @@ from lomara.transport.server import send_pending_frames
 
 MAX_ADMITTED_BYTES_PER_JOB = 400 * 10**6  # And two sums, however large.
 PROGRESS_BYTES = 32 * 1024  # The least part of a sum whose arrival is reported to its gateway.
+# A mean of norms that are each within their limit can exceed it by this relative rounding error.
+_NORM_TOLERANCE = 1e-9
+
+
+def _check_declared_norms(tickets: list[Ticket], updates: list[Update]) -> None:
+    """With min_sum_size each member declares the weighted mean, so only means are compared."""
+    weights = [update.max_weight for update in updates]
+    pairs = zip(tickets, updates, strict=True)
+    limits = [ticket.limits.compute_norm_limit(update.sample_count) for ticket, update in pairs]
+    norm, limit = fmean([update.norm for update in updates], weights), fmean(limits, weights)
+    if norm > limit * (1 + _NORM_TOLERANCE):
+        raise LomaraError(
+            "invalid",
+            f"the members' mean norm {norm:.6g} exceeds the {limit:.6g} that their tickets allow "
+            "by max_update_norm or max_norm_ratio",
+        )
 
 
 class SumAdmission:
@@ -111,19 +126,11 @@ class GatewaySumReceiver:
             check_declared_values(ticket, member)
             if ticket.sum_key != tickets[0].sum_key:
                 raise LomaraError("invalid", "the members of the sum have different base models")
-            limit = min(ticket.max_update_norm, MAX_UPDATE_NORM)
-            if member.norm > limit * (1 + NORM_TOLERANCE):
-                raise LomaraError(
-                    "invalid",
-                    f"a member's norm {member.norm:.6g} exceeds max_update_norm={limit:.6g}",
-                )
-            updates.append(create_update(ticket, member, member.norm, member.integer_changes))
+            updates.append(create_update(ticket, member, member.norm))
         counts = Counter(update.lease for update in updates)
         if repeated := [lease_id for lease_id, count in counts.items() if count > 1]:
             raise LomaraError("invalid", f"the sum lists a lease twice: {repeated[0]}")
-        # A sum that its gateway cannot divide gets one verdict.
-        if min(x.norm for x in updates) < max(x.norm for x in updates) / NORM_FACTOR:
-            raise LomaraError("invalid", "the members of the sum differ too much in size")
+        _check_declared_norms(tickets, updates)
         return updates
 
     async def _store_sum(

@@ -202,7 +202,6 @@ class RoundAggregator:
             base_states[0] if base_states else None,
             members=inputs.members,
             optimizer_members=order.optimizer_members,
-            integer_limits=order.integer_limits,
             variance_tensors=order.variance_tensors,
             head_rules=order.head_rules,
             statistics=order.statistics,

@@ -19,6 +19,7 @@ from lomara.aggregator.flush import FlushRule
 from lomara.aggregator.tickets import SumKey, Ticket
 from lomara.protocol.box import Receipt, Rejection
 from lomara.protocol.errors import LomaraError
+from lomara.protocol.limits import NormExcess
 from lomara.protocol.link import SumOrigin, SumStored, SumVerdict, Update
 from lomara.protocol.placement import is_reducer_sole_adder
 from lomara.protocol.tensors import Layout
@@ -141,6 +142,10 @@ class SumWriter:
         """Make the lease's batch wait for its update, because one of its transfers has started."""
         if ticket.lease not in self._members:
             self._rule.expect_update(ticket)
+
+    def list_comparable_leases(self, ticket: Ticket, excess: NormExcess) -> tuple[str, ...]:
+        """Return UpdateRejected.comparable_leases. Only a gateway with min_sum_size has any."""
+        return ()
 
     def forget_expired_leases(self) -> None:
         self._rule.forget_expired(self._context.link.get_cluster_time())

@@ -2,6 +2,7 @@
 
 import base64
 import hmac
+import math
 from functools import lru_cache
 
 import msgspec
@@ -9,8 +10,10 @@ from cryptography.hazmat.primitives.hashes import SHA256
 from cryptography.hazmat.primitives.hmac import HMAC
 from msgspec.structs import astuple
 
+from lomara.core.limits import INITIAL_CHANGE_PER_PARAMETER
 from lomara.protocol.errors import LomaraError
-from lomara.protocol.link import LeaseOrder, LeaseTerms, SumStored, Update
+from lomara.protocol.limits import MAX_UPDATE_NORM, UpdateLimits
+from lomara.protocol.link import LeaseOrder, LeaseTerms, SumStored
 from lomara.protocol.tasks import STANDARD_SCALARS, Encoding
 from lomara.protocol.values import Blob, Record
 
@@ -21,7 +24,6 @@ _SUM_DOMAIN = b"U"
 _SEPARATOR = "."
 _SIGNATURE_BYTES = 32
 _CACHE_SIZE = 4096  # Of keys, and of lists of scalars.
-_FORMAT_2_UPDATE_FIELD_COUNT = 7
 
 # Updates with equal keys can share a sum: (model ID, tasks).
 SumKey = tuple[str, tuple[str, ...]]
@@ -40,7 +42,7 @@ class Ticket(Record):
     scalars: tuple[str, ...]
     encoding: Encoding
     model: Blob
-    max_update_norm: float
+    limits: UpdateLimits
     max_sample_count: int
     task_ids: tuple[str, ...] = ()
     due_time: float = 0.0
@@ -76,7 +78,7 @@ def create_ticket(terms: LeaseTerms, lease: LeaseOrder, site: str) -> Ticket:
         scalars=_add_standard_scalars(terms.scalars),
         encoding=terms.encoding,
         model=terms.model,
-        max_update_norm=terms.max_update_norm,
+        limits=terms.limits,
         max_sample_count=terms.max_sample_count,
         task_ids=terms.task_ids,
         due_time=terms.due_time,
@@ -118,16 +120,27 @@ def _sign_for_site(site_key: bytes, text: str) -> str:
     ).decode()
 
 
+def _convert_stored_payload(payload: bytes) -> Ticket:
+    """Read a ticket of log format 3 or earlier, which a gateway or an agent may have on disk.
+
+    It has max_update_norm in place of `limits`. Without that key, it gets the initial limit.
+    """
+    fields = dict(zip(Ticket.__struct_fields__, msgspec.msgpack.decode(payload), strict=False))
+    limits = UpdateLimits(fields["limits"])
+    if limits.max_update_norm == MAX_UPDATE_NORM:
+        float32_count = msgspec.convert(fields["model"], Blob).size / 4
+        limits.relative_limit = INITIAL_CHANGE_PER_PARAMETER * math.sqrt(float32_count)
+    fields["limits"] = astuple(limits)
+    return msgspec.convert(list(fields.values()), Ticket)
+
+
 def _decode_payload(signed: bytes, text: str) -> Ticket:
-    ticket = _decoder.decode(signed[_SIGNATURE_BYTES:])
+    try:
+        ticket = _decoder.decode(signed[_SIGNATURE_BYTES:])
+    except msgspec.ValidationError:
+        ticket = _convert_stored_payload(signed[_SIGNATURE_BYTES:])
     ticket.text = text
     return ticket
-
-
-def _list_signed_fields(update: Update) -> tuple[object, ...]:
-    """Omit later fields if none is set, so that a node of an earlier release signs the same."""
-    fields, count = astuple(update), _FORMAT_2_UPDATE_FIELD_COUNT
-    return fields if any(fields[count:]) else fields[:count]
 
 
 class TicketSigner:
@@ -159,8 +172,9 @@ class TicketSigner:
 
     def sign_sum(self, report: SumStored) -> bytes:
         """Attest to a report that a gateway will pass on to the leader."""
-        updates = list(map(_list_signed_fields, report.updates))
-        payload = msgspec.msgpack.encode(("SumStored", report.blob, updates, report.origin, b""))
+        payload = msgspec.msgpack.encode(
+            ("SumStored", report.blob, report.updates, report.origin, b"")
+        )
         return _compute_signature(self._secret, _SUM_DOMAIN, payload)
 
     def is_sum_signed(self, report: SumStored) -> bool:

@@ -8,16 +8,17 @@ from dataclasses import dataclass, field
 from functools import partial
 
 from lomara.aggregation import UpdateScanner, get_max_update_size, validate_update
-from lomara.aggregation.integers import list_integer_tensors, measure_integer_changes
+from lomara.aggregation.validation import NormLimitError
 from lomara.aggregator.context import COMPUTE_THREAD_COUNT, IngestContext
 from lomara.aggregator.recent_answers import Answer, RecentAnswers, convert_to_bulk_reply
 from lomara.aggregator.sums import SumWriter
 from lomara.aggregator.tickets import Ticket
 from lomara.protocol.box import NoAnswer, Rejection
 from lomara.protocol.errors import LomaraError
+from lomara.protocol.limits import NormExcess, describe_excess
 from lomara.protocol.link import MemberWeight, Update, UpdateRejected
 from lomara.protocol.tensors import Layout
-from lomara.protocol.values import BYTES_PER_MEGABIT, IntegerChanges, get_non_finite_marker
+from lomara.protocol.values import BYTES_PER_MEGABIT, get_non_finite_marker
 from lomara.storage.spool import Slot, Spool, SpoolError
 from lomara.transport.connection import Connection
 from lomara.transport.messages import Continue, Failure, Pending, Received, SumMember, Upload
@@ -90,16 +91,11 @@ def check_declared_values(ticket: Ticket, request: Upload | SumMember) -> None:
             raise LomaraError("invalid", f"the update's affinity is not a {size} by {size} matrix")
 
 
-def create_update(
-    ticket: Ticket, request: Upload | SumMember, norm: float, integer_changes: IntegerChanges | None
-) -> Update:
+def create_update(ticket: Ticket, request: Upload | SumMember, norm: float) -> Update:
     count = request.sample_count
     weight = float(min(count, ticket.max_sample_count))
-    update = Update(
-        ticket.lease, count, weight, norm, request.scalars, request.affinity, integer_changes
-    )
-    # A gateway's sum is already weighted, and one of an earlier release ignores max_sample_counts.
-    if request.member_sample_counts or (ticket.max_sample_counts and isinstance(request, Upload)):
+    update = Update(ticket.lease, count, weight, norm, request.scalars, request.affinity)
+    if request.member_sample_counts or ticket.max_sample_counts:
         update.members = _compute_member_weights(ticket, update, request.member_sample_counts or {})
     return update
 
@@ -116,13 +112,13 @@ def _compute_member_weights(
     return members or None
 
 
-def _validate_upload(upload: _Upload, data: memoryview, layout: Layout) -> float:
+def _validate_upload(upload: _Upload, data: memoryview, layout: Layout, max_norm: float) -> float:
     """Return the update's norm."""
     return validate_update(
         data,
         layout,
         upload.ticket.encoding,
-        max_norm=upload.ticket.max_update_norm,
+        max_norm=max_norm,
         expected_digest=upload.digest,
     ).norm
 
@@ -258,18 +254,14 @@ class UploadReceiver:
     async def _commit(self, upload: _Upload, request: Upload, layout: Layout) -> Answer | Failure:
         context, ticket = self._context, upload.ticket
         try:
-            norm = upload.scanner.compute_accepted_norm(upload.digest, ticket.max_update_norm)
+            max_norm = ticket.limits.compute_norm_limit(request.sample_count)
+            norm = upload.scanner.compute_accepted_norm(upload.digest, max_norm)
             if norm is None:
                 async with self._validations:
                     norm = await context.compute_threads.run(
-                        _validate_upload, upload, await upload.slot.load_data(), layout
+                        _validate_upload, upload, await upload.slot.load_data(), layout, max_norm
                     )
-            integer_changes = None
-            if list_integer_tensors(layout):
-                integer_changes = await upload.slot.read_sparsely(
-                    lambda data: measure_integer_changes(data, layout, ticket.tasks)
-                )
-            update = create_update(ticket, request, norm, integer_changes)
+            update = create_update(ticket, request, norm)
             answer = await self._sums.commit_update(
                 ticket, layout, upload.slot, upload.digest, update
             )
@@ -279,6 +271,10 @@ class UploadReceiver:
             return answer
         except OSError as error:
             return Failure("unavailable", f"cannot read the spool: {error.strerror}")
+        except NormLimitError as error:
+            excess = ticket.limits.create_excess(error.norm, request.sample_count)
+            message = f"{describe_excess(excess.norm, excess.limit, excess.key)}; {error.detail}"
+            return await self._reject_update(ticket, LomaraError(error.code, message), excess)
         except LomaraError as error:
             if error.code == "corrupt":  # The box may send it again while it holds the lease.
                 return Failure(error.code, error.message)
@@ -286,8 +282,13 @@ class UploadReceiver:
         finally:
             self._drop_upload(upload)
 
-    async def _reject_update(self, ticket: Ticket, error: LomaraError) -> Answer:
-        self._context.send_report(UpdateRejected(ticket.lease, error.code, error.message))
+    async def _reject_update(
+        self, ticket: Ticket, error: LomaraError, excess: NormExcess | None = None
+    ) -> Answer:
+        report = UpdateRejected(ticket.lease, error.code, error.message, excess)
+        if excess:
+            report.comparable_leases = self._sums.list_comparable_leases(ticket, excess)
+        self._context.send_report(report)
         answer = await asyncio.shield(self._context.resolver.resolve_lease(ticket.lease))
         if isinstance(answer, Rejection) and answer.code == error.code and not answer.is_forgotten:
             answer = Rejection(ticket.lease, error.code, error.message)

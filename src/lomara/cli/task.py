@@ -21,6 +21,7 @@ from lomara.cli.output import (
 )
 from lomara.protocol.api import Outlook, TaskDetail
 from lomara.protocol.errors import LomaraError
+from lomara.protocol.limits import describe_excess
 
 app = typer.Typer(no_args_is_help=True, help="Submit, inspect and control tasks.")
 
@@ -144,7 +145,22 @@ def _describe_task(task: TaskDetail) -> dict[str, object]:
         },
         **{f"to fix {error_type}": text for error_type, text in task.error_advice.items()},
         "last rejection": task.last_rejection,
+        **_describe_boxes(task),
     }
+
+
+def _describe_boxes(task: TaskDetail) -> dict[str, str]:
+    fields = {
+        f"rejected box {item.box}": f"at site {item.site}, {task.cluster_time - item.time:.0f} s "
+        f"ago: {describe_excess(item.norm, item.limit, item.key)}"
+        for item in task.rejected_boxes
+    }
+    if dominant := task.dominant_box:
+        fields["dominant box"] = (
+            f"box {dominant.box} at site {dominant.site} has {dominant.weight_fraction:.1%} of the "
+            "round's weight; if its sample count is false, set max_sample_count"
+        )
+    return fields
 
 
 def _describe_privacy(task: TaskDetail) -> dict[str, str]:

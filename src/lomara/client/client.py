@@ -20,6 +20,7 @@ from lomara.protocol import api, routes, usage_api
 from lomara.protocol.clock import ClusterClock
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.gateway_api import GatewayStatus
+from lomara.protocol.limits import describe_excess
 from lomara.protocol.spec_encoding import convert_to_table
 from lomara.runtime.paths import expand_path
 from lomara.security.expiry import USER_REMEDY, list_expiry_warnings
@@ -271,8 +272,9 @@ class Client:
     ) -> Iterator[api.VersionInfo]:
         """Yield each version above `since` once, in order, until the task has ended.
 
-        on_warning is told once of each type of failed lease, and of each round that is overdue
-        with no lease running. Raises TimeoutError if the task has not ended after timeout_seconds.
+        on_warning is told once of each rejected box, each type of failed lease, and each round that
+        is overdue with no lease running. Raises TimeoutError if the task has not ended after
+        timeout_seconds.
         """
         start_time = time.monotonic()
         reported_keys: set[str | int] = set()
@@ -315,7 +317,10 @@ class Client:
 
 
 def _list_warnings(detail: api.TaskDetail) -> Iterator[tuple[str | int, str]]:
-    """Yield (key, text). The key is an error type, or the version that the round follows."""
+    """Yield (key, text). The key is a box, an error type, or the version before the round."""
+    for item in detail.rejected_boxes:
+        cause = describe_excess(item.norm, item.limit, item.key)
+        yield f"box {item.box}", f"box {item.box} at site {item.site} was rejected: {cause}"
     for error_type, count in detail.error_counts.items():
         if error_type == "revoked" and count <= detail.acknowledged_count:
             continue  # Every round makes some leases stale.
@@ -349,8 +354,6 @@ def _has_ended(detail: api.TaskDetail) -> bool:
     # A cancelled task still publishes its uploaded updates if they meet the minimum.
     open_round, spec = detail.open_round, detail.spec
     max_box_count = open_round.box_count + open_round.open_update_count
-    if open_round.open_update_count:
-        max_box_count += open_round.outlier_box_count
     last_versions = (spec.max_versions, detail.privacy and detail.privacy.last_version)
     return (
         detail.status == "cancelled"

@@ -69,7 +69,7 @@ class GatewayRights:
         if isinstance(order, link.Directory):
             return restrict_directory(self._state, order, self._site)
         if isinstance(order, link.RoundDeadlines):
-            return restrict_deadlines(self._state, order, self._site)
+            return restrict_deadlines(order, self._site)
         if isinstance(order, link.GrantLeases):
             for lease in order.leases:
                 ticket = create_ticket(order.terms, lease, self._site)

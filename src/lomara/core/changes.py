@@ -35,6 +35,7 @@ from lomara.core.leases import (
     list_sibling_jobs,
     revoke_lease,
 )
+from lomara.core.limits import review_limits
 from lomara.core.members import count_member_boxes
 from lomara.core.ranking import record_ranking
 from lomara.core.retention import apply_retention
@@ -49,7 +50,7 @@ MAX_PENDING_CHANGE_COUNT = 100
 MAX_APPLIED_CHANGE_COUNT = 100
 # What a lease's evaluation and its update depend on, besides its base version.
 _EVALUATION_KEYS = ("config", "trainer", "bundle", "max_sample_count", "tensor_order")
-_LEASE_KEYS = (*_EVALUATION_KEYS, "max_update_norm")
+_LEASE_KEYS = (*_EVALUATION_KEYS, "max_update_norm", "max_norm_ratio")
 
 
 class ChangePlan(NamedTuple):
@@ -248,6 +249,7 @@ def apply_due_changes(context: Context, job: Job) -> None:
     job.spec = replace(create_job_spec(tasks), merge_size=job.spec.merge_size)
     job.scalars = list_scalars([task.spec for task in tasks])
     readmit_refused_boxes(job)
+    review_limits(context, job)
     job.open_round.due_time = None
     if job.open_round.box_count < job.spec.min_updates:
         job.open_round.minimum_time = None

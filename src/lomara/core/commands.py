@@ -48,7 +48,7 @@ class ApplyReports(Tagged):
 
 
 class GrantLease(Tagged):
-    """The scheduler's decision. The leader fills in upload_worker."""
+    """The scheduler's decision. The leader fills in upload_worker and eligible_box_count."""
 
     box: str
     job: str
@@ -58,6 +58,7 @@ class GrantLease(Tagged):
     deadline: float
     work_fraction: float = 1.0
     upload_worker: str = ""
+    eligible_box_count: int = 0  # The boxes that can run the job, up to MIN_SAMPLE_SIZE.
 
 
 class MoveLease(Tagged):

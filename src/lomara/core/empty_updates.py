@@ -48,8 +48,8 @@ def refuse_empty_updates(
             record_error(
                 state.tasks[name], state.boxes[lease.box], "no_samples", state.time, message
             )
-    if refused and not report.is_divisible:
-        refused = list(leases)
+    if refused and state.gateway_sites.get(state.boxes[leases[0].box].site, 1) > 1:
+        refused = list(leases)  # min_sum_size forbids a second sum of the others.
     for job in jobs if refused else ():
         _exclude_boxes(job, refused, scarce_members)
     for lease in refused:

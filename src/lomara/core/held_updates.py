@@ -7,12 +7,10 @@ from msgspec.structs import replace
 
 from lomara.core.demand import get_latest_version
 from lomara.core.leases import get_base_version, get_job_leases
-from lomara.core.magnitudes import MIN_WITNESS_COUNT
 from lomara.core.members import count_member_boxes, get_member_minimum
-from lomara.core.state import Box, ClusterState, Job, Lease, Round
+from lomara.core.state import Box, ClusterState, Job, Lease
 from lomara.protocol.eligibility import is_job_offered
 from lomara.protocol.gateways import MAX_HOLD_SECONDS
-from lomara.protocol.values import parse_lease_id
 
 
 def _iterate_deliverable_boxes(
@@ -47,12 +45,6 @@ def _list_missing_counts(state: ClusterState, job: Job, uploaded_boxes: set[str]
 def is_minimum_uploaded(state: ClusterState, job: Job) -> bool:
     uploaded_boxes = set(_iterate_deliverable_boxes(state, job, ()))
     return max(_list_missing_counts(state, job, uploaded_boxes)) <= 0
-
-
-def _has_enough_witnesses(current: Round) -> bool:
-    """Whether enough other boxes have trained the latest version to confirm the outliers."""
-    boxes = {parse_lease_id(entry.lease)[0] for entry in current.entries if not entry.staleness}
-    return len(boxes - current.outlier_boxes) >= MIN_WITNESS_COUNT
 
 
 def _is_job_offered_in_hours(box: Box, job: Job) -> bool:
@@ -102,9 +94,6 @@ def is_sum_premature(state: ClusterState, job: Job, leases: Sequence[Lease]) -> 
     counts = online_counts if is_own_box_online else online_counts + offline_counts
     other_count = sum(count for name, count in counts.items() if count >= sizes.get(name, 1))
     min_size, may_be_needed = sizes.get(site, 1), own_count > 0 and missing_count <= known_count
-    outlier_count = len(job.open_round.outlier_boxes)
-    if outlier_count and not (may_be_needed and _has_enough_witnesses(job.open_round)):
-        other_count += outlier_count  # The sum may corroborate them.
     if (
         min(missing_counts) > 0  # Otherwise a member can publish once the others leave the job.
         and other_count < missing_count

@@ -11,6 +11,7 @@ from lomara.core.blobs import add_blob, discard_blobs, is_referenceable, release
 from lomara.core.context import Context
 from lomara.core.demand import is_waiting_for_members, refresh_demand
 from lomara.core.leases import get_job_leases
+from lomara.core.limits import review_limits
 from lomara.core.rounds import advance_round, create_round, list_sum_ids, revoke_unusable_leases
 from lomara.core.state import ClusterState, Job, Round, Task
 from lomara.protocol.link import JobComposed
@@ -45,6 +46,7 @@ def combine_specs(specs: Sequence[TaskSpec]) -> TaskSpec:
         evaluation_box_count=max(spec.evaluation_box_count for spec in specs),
         max_update_norm=_get_least_limit(spec.max_update_norm for spec in specs),
         max_sample_count=_get_least_limit(spec.max_sample_count for spec in specs),
+        max_norm_ratio=min(spec.max_norm_ratio for spec in specs),
         merge_size=max(spec.merge_size for spec in specs),
         # It only selects boxes that implement the key. A grant has each member's own order.
         tensor_order=next((spec.tensor_order for spec in specs if spec.tensor_order), None),
@@ -96,6 +98,7 @@ def create_job(state: ClusterState, task_names: Sequence[str]) -> Job:
         demand_time=state.time,
         task_ids=tuple(task.id for task in tasks),
     )
+    job.norms.parameter_count = sum(task.info.parameter_count for task in tasks)
     state.jobs[job.name] = job
     retain_blob(state, job.model_id)
     for task in tasks:
@@ -160,6 +163,7 @@ def split_job(context: Context, job: Job, groups: list[list[str]]) -> None:
         refresh_demand(context, child, changed=True)
     for child in children:
         revoke_unusable_leases(context, child)
+        review_limits(context, child)
         advance_round(context, child)
 
 
@@ -181,9 +185,6 @@ def _inherit_trunk(context: Context, parent: Job, child: Job, replaced_tasks: se
 def _inherit_round(state: ClusterState, inherited: Round, round_id: int, group: list[str]) -> Round:
     for blob_id in list_sum_ids(inherited):
         retain_blob(state, blob_id)
-    earlier = inherited.earlier_integer_changes
-    if earlier and len(group) == 1:
-        earlier = earlier.get_part(group[0])
     return replace(
         inherited,
         id=round_id,
@@ -193,9 +194,6 @@ def _inherit_round(state: ClusterState, inherited: Round, round_id: int, group: 
         empty_boxes={x: set(boxes) for x, boxes in inherited.empty_boxes.items() if x in group},
         scarce_members=(),
         refused_boxes=set(),
-        held_sums=list(inherited.held_sums),
-        integer_changes=dict(inherited.integer_changes),
-        earlier_integer_changes=earlier,
         metrics={name: copy.deepcopy(inherited.metrics.get(name, {})) for name in group},
         site_metrics={name: copy.deepcopy(inherited.site_metrics.get(name, {})) for name in group},
         affinity_total=[],
@@ -218,10 +216,11 @@ def _create_child(state: ClusterState, parent: Job, group: list[str]) -> Job:
     child.empty_members = dict(parent.empty_members)
     child.evaluators = set(parent.evaluators)
     child.failed_evaluators = set(parent.failed_evaluators)
-    child.discounted_boxes = set(parent.discounted_boxes)
+    child.invalid_boxes = set(parent.invalid_boxes)
     child.abort_count = parent.abort_count
     child.model_norm = parent.model_norm
-    child.magnitudes = dict(parent.magnitudes)
+    child.norms = copy.deepcopy(parent.norms)
+    child.norm_rejections = copy.deepcopy(parent.norm_rejections)
     child.optimizer_state_id = parent.optimizer_state_id
     child.optimizer_members = parent.optimizer_members
     child.stored_base_versions = parent.stored_base_versions

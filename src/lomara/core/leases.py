@@ -19,6 +19,7 @@ from lomara.core.evaluations import (
     exclude_evaluators,
     start_evaluation,
 )
+from lomara.core.limits import record_empty_box, record_training_grant
 from lomara.core.observer import StopReason
 from lomara.core.receipts import get_recorded_answer, record_answer
 from lomara.core.state import CAPACITY_TOLERANCE, Box, ClusterState, Job, Lease, Task
@@ -126,6 +127,8 @@ def grant_lease(context: Context, grant: GrantLease) -> Lease:
     box.free_compute_units -= lease.compute_units
     box.free_uplink_mbps -= lease.uplink_mbps
     job.leases[box.name] = lease.id
+    if lease.train:
+        record_training_grant(job, lease, grant.eligible_box_count)
     retain_blob(state, lease.model_id)
     state.workers[lease.upload_worker].reserved_bytes += lease.upload_bytes
     start_lease(context, lease)
@@ -252,6 +255,9 @@ def release_lease(
     if lease.decision == "open" and release.outcome != "uploaded" and not lease.sum_id:
         if release.outcome in ("failed", "refused", "expired"):
             count_error(state, lease, release.error_type or release.outcome)
+        if lease.train and release.error_type == "no_samples":
+            for job in get_lease_jobs(state, lease):
+                record_empty_box(context, job, lease.box)
         decide_lease(context, lease, "lease_ended")
     elif lease.decision != "open":
         _remove_lease(context, lease)

@@ -76,7 +76,6 @@ def _discard_rounds(context: Context, job: Job) -> bool:
     if _is_round_lost(state, job.open_round):
         discarded_rounds.append(job.open_round)
         job.open_round = create_round(state)
-        job.open_round.earlier_integer_changes = discarded_rounds[-1].earlier_integer_changes
     kept_boxes = job.open_round.boxes | (job.sealed_round.boxes if job.sealed_round else set())
     for source in discarded_rounds:
         logger.warning("the recovery lost %d updates of %s", len(source.entries), job.name)

@@ -5,7 +5,6 @@ from itertools import chain
 
 from msgspec.structs import replace
 
-from lomara.core.bounds import compute_head_integer_limits
 from lomara.core.state import ClusterState, Job, ManifestEntry, Round, Task
 from lomara.protocol.link import HeadRules, MemberWeight, Update
 from lomara.protocol.tasks import OptimizerSpec, TaskSpec
@@ -38,7 +37,7 @@ def has_member_weights(job: Job, source: Round) -> bool:
 
 
 def compute_head_total_weight(sealed: Round, task: str) -> float:
-    """Return the divisor of the task's head. If only outliers trained it, that is the trunk's."""
+    """Return the divisor of the task's head. Without any weight, that is the trunk's."""
     total_weight = 0.0
     for entry in sealed.entries:
         if entry.is_outlier:
@@ -55,15 +54,13 @@ def create_head_rules(state: ClusterState, job: Job, sealed: Round) -> dict[str,
     tasks = {name: state.tasks[name] for name in job.tasks}
     patterns = {(task.info.mean_tensors, task.info.variance_tensors) for task in tasks.values()}
     has_weights = has_member_weights(job, sealed)
-    integer_limits = compute_head_integer_limits(sealed, job.tasks)
-    if len(patterns) == 1 and not has_weights and not integer_limits:
+    if len(patterns) == 1 and not has_weights:
         return None
     return {
         name: HeadRules(
             compute_head_total_weight(sealed, name) if has_weights else sealed.total_weight,
             list_buffer_tensors(job.spec, [task]),
             task.info.variance_tensors,
-            integer_limits.get(name),
         )
         for name, task in tasks.items()
     }
@@ -79,16 +76,6 @@ def record_empty_members(job: Job, box_name: str, update: Update) -> None:
             current.empty_boxes.setdefault(task, set()).add(box_name)
 
 
-def recompute_empty_members(job: Job, box_name: str, entries: Sequence[ManifestEntry]) -> None:
-    """`entries` are those of the box in the open round that are not outliers."""
-    empty_boxes = job.open_round.empty_boxes
-    for task in job.tasks:
-        if any(entry.get_member_weight(task) for entry in entries):
-            empty_boxes.get(task, set()).discard(box_name)
-        else:
-            empty_boxes.setdefault(task, set()).add(box_name)
-
-
 def get_member_minimum(state: ClusterState, current: Round, task: str) -> int:
     return max(state.tasks[task].spec.min_updates, current.min_box_count)
 
@@ -99,7 +86,7 @@ def count_reported_boxes(current: Round) -> int:
 
 
 def count_member_boxes(current: Round, task: str) -> int:
-    return len(current.boxes) - len(current.outlier_boxes.union(current.empty_boxes.get(task, ())))
+    return len(current.boxes) - len(current.empty_boxes.get(task, ()))
 
 
 def list_members_below_minimum(state: ClusterState, job: Job) -> list[str]:

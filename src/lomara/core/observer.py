@@ -42,6 +42,9 @@ class StateObserver:
     def on_lease_decided(self, lease: Lease) -> None:
         """lease.decision became acknowledged or rejected."""
 
+    def on_limit_raised(self, job: Job, box: Box) -> None:
+        """The job's limits now admit the box's last update, which was rejected."""
+
     def on_work_discarded(self, job: Job) -> None:
         """The job's own abort or change is about to revoke its leases."""
 

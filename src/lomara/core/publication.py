@@ -6,6 +6,7 @@ from lomara.core.context import Context
 from lomara.core.demand import finish_if_complete, refresh_demand
 from lomara.core.evaluations import forget_evaluated_boxes
 from lomara.core.families import record_affinity
+from lomara.core.limits import find_dominant_box, forget_old_norms
 from lomara.core.members import create_head_rules
 from lomara.core.retention import apply_retention
 from lomara.core.rounds import advance_round
@@ -57,6 +58,7 @@ def publish_round(context: Context, report: RoundAggregated) -> None:
             publish_wall_time=state.find_wall_time(),
         )
         task.versions.append(version)
+        task.dominant_box = find_dominant_box(state, sealed, name)
         forget_evaluated_boxes(state, task, task.versions[-2])
         for site, means in sealed.site_metrics.get(name, {}).items():
             means.version, task.site_metrics[site] = version.number, means
@@ -79,6 +81,7 @@ def publish_round(context: Context, report: RoundAggregated) -> None:
     if job.measure_affinity and len(job.tasks) > 1:
         _record_summary(state, job, sealed)
 
+    forget_old_norms(context, job)
     apply_due_changes(context, job)
     refresh_demand(context, job, changed=True)
     advance_round(context, job)

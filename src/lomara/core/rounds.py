@@ -4,7 +4,6 @@ import math
 from collections.abc import Iterator
 
 from lomara.core.blobs import add_blob, discard_blobs, is_referenceable, release_blob
-from lomara.core.bounds import compute_accepted_changes
 from lomara.core.commands import DelayRound
 from lomara.core.context import Context
 from lomara.core.demand import can_publish, get_open_limit, get_open_version, refresh_demand
@@ -17,7 +16,6 @@ from lomara.core.leases import (
     revoke_lease,
 )
 from lomara.core.members import find_member_below_minimum
-from lomara.core.outliers import is_witness_expected, review_held_sums, settle_held_sums
 from lomara.core.state import ClusterState, Job, Lease, Round, Sum
 from lomara.protocol.link import SumsCompacted
 
@@ -31,7 +29,7 @@ def create_round(state: ClusterState) -> Round:
 
 
 def list_sum_ids(source: Round) -> list[str]:
-    return [item.blob_id for item in (*source.sums, *(held.sum for held in source.held_sums))]
+    return [item.blob_id for item in source.sums]
 
 
 def get_end_time(job: Job) -> float:
@@ -49,7 +47,6 @@ def is_abort_due(state: ClusterState, job: Job) -> bool:
 def advance_round(context: Context, job: Job) -> None:
     """Seal the open round if it is due, or abort it after abort_seconds under min_updates."""
     state, spec, current = context.state, job.spec, job.open_round
-    review_held_sums(state, job)
     review_refused_boxes(context, job)
     box_count = current.box_count
     if (
@@ -57,8 +54,6 @@ def advance_round(context: Context, job: Job) -> None:
         or box_count < current.min_box_count
         or find_member_below_minimum(state, job)
     ):
-        if current.outlier_boxes:  # A later update can make an outlier of one that counted.
-            current.minimum_time = current.due_time = None
         if is_abort_due(state, job) and not is_minimum_uploaded(state, job):
             _abort_round(context, job)
         return
@@ -74,15 +69,11 @@ def advance_round(context: Context, job: Job) -> None:
         else:
             return
     if job.sealed_round is None and job.model_id is not None and can_publish(state, job):
-        if is_witness_expected(state, job):
-            return
         seal_round(context, job)
 
 
 def seal_round(context: Context, job: Job) -> None:
-    settle_held_sums(context.state, job)
     job.sealed_round, job.open_round = job.open_round, create_round(context.state)
-    job.open_round.earlier_integer_changes = compute_accepted_changes(job.sealed_round, job.tasks)
     revoke_unusable_leases(context, job)
     refresh_demand(context, job, changed=True)
 

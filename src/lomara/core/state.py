@@ -7,16 +7,18 @@ from typing import Literal
 
 from msgspec import Struct, field
 
+from lomara.core.norm_sample import NormSample
 from lomara.core.site_state import Bundle, TaskRecord
-from lomara.protocol.api import ErrorSource, Split, TaskChange
+from lomara.protocol.api import DominantBox, ErrorSource, Split, TaskChange
 from lomara.protocol.box import Capacity
 from lomara.protocol.clock import ClusterClock, get_cluster_clock
 from lomara.protocol.errors import ErrorCode
 from lomara.protocol.identifiers import FIRST_HISTORY_ID, UNASSIGNED_TASK_ID
-from lomara.protocol.link import BoxMagnitude, MemberWeight, WorkerInfo
+from lomara.protocol.limits import NormExcess
+from lomara.protocol.link import MemberWeight, WorkerInfo
 from lomara.protocol.site_api import SiteRules
 from lomara.protocol.tasks import Member, ModelInfo, TaskSpec, TaskStatus
-from lomara.protocol.values import IntegerChanges, Record
+from lomara.protocol.values import Record
 
 # Of log batches and snapshots. It rises with any released change of a command or a rule, because a
 # replica must not apply another release's commands. lomara.migration reads the earlier formats.
@@ -113,7 +115,7 @@ class ManifestEntry(Struct, gc=False, omit_defaults=True):
     sample_count: int
     staleness: int
     weight: float
-    is_outlier: bool = False  # Its weight is reduced.
+    is_outlier: bool = False  # Its weight is reduced. Only a migration sets it.
     bundle: str | None = None  # The digest of the code that trained it.
     members: dict[str, MemberWeight] | None = None  # As in its Update.
     undiscounted_weight: float = 0.0  # The Update's weight, if `members` is set.
@@ -134,30 +136,13 @@ class Sum(Record):
     members: list[Member]
 
 
-class HeldSum(Record):
-    """An acknowledged sum whose factor is undecided.
+class NormRejection(Record):
+    """A box's last update, which exceeded the limit on its norm."""
 
-    It has one update, unless its worker could not divide it. Then the largest term represents it.
-    """
-
-    sum: Sum  # Its indices are assigned when it enters the round's total.
-    weight: float  # Of its updates, before their staleness discount.
-    first_entry: int  # An index in the round's entries.
-    entry_count: int
-    commit_time: float
-    box: str
-    norm: float
-    sample_count: int
-    previous: BoxMagnitude | None = None  # The box's record before this update, if it is known.
-    had_other_boxes: bool = False  # In its job, at the commit.
-    trunk_weight: float = 0.0  # Of the update. 0 in a sum that format 2 held.
-    # The task, scalars and weight of each report. They enter the round's metrics on admission.
-    scalar_reports: tuple[tuple[str, dict[str, float], float], ...] = ()
-    members: dict[str, MemberWeight] | None = None  # As in its Update.
-
-    @property
-    def entry_indexes(self) -> range:
-        return range(self.first_entry, self.first_entry + self.entry_count)
+    excess: NormExcess
+    site: str
+    time: float
+    is_admitted: bool = False  # The limit has since risen far enough for another attempt.
 
 
 class Mean(Record):
@@ -190,19 +175,15 @@ class Round(Struct):
     sums: list[Sum] = []
     entries: list[ManifestEntry] = []
     boxes: set[str] = set()  # Distinct contributors. Never iterated: the order is not stable.
-    held_sums: list[HeldSum] = []  # Empty once the round is sealed.
     total_weight: float = 0.0  # Of the sums before their staleness discount.
     metrics: dict[str, dict[str, Mean]] = {}  # By task, then scalar.
     affinity_total: list[list[float]] = []
     affinity_count: int = 0
-    integer_changes: dict[str, IntegerChanges] = {}  # The largest of each box.
     min_box_count: int = 0  # The most that a contributor's site requires.
     site_metrics: dict[str, dict[str, SiteMeans]] = {}  # By task, then site.
     # By task: those of `boxes` that had no sample of it. The sets are never iterated.
     empty_boxes: dict[str, set[str]] = {}
     delayed_end_time: float = 0.0  # From the last DelayRound.
-    outlier_boxes: frozenset[str] = frozenset()  # Those of `boxes` that have only outliers.
-    earlier_integer_changes: IntegerChanges | None = None  # The largest that its job has accepted.
     # The members for which the updates of refused_boxes were rejected: see empty_updates.py.
     scarce_members: tuple[str, ...] = ()
     refused_boxes: set[str] = set()  # They are in the job's `contributors`. Never iterated.
@@ -210,7 +191,7 @@ class Round(Struct):
     @property
     def box_count(self) -> int:
         """The number of boxes that count toward min_updates and min_boxes."""
-        return len(self.boxes) - len(self.outlier_boxes)
+        return len(self.boxes)
 
 
 class RoundSummary(Struct):
@@ -247,14 +228,15 @@ class Job(Struct):
     measure_affinity: bool = False  # True until the family's split is decided.
     summaries: list[RoundSummary] = []
     abort_count: int = 0
-    magnitudes: dict[str, BoxMagnitude] = {}  # By box name. They are what defines an outlier.
+    norms: NormSample = field(default_factory=NormSample)
+    norm_rejections: dict[str, NormRejection] = {}  # By box name, oldest first.
     task_ids: tuple[str, ...] = ()  # One per task. Empty in a job stored without them.
     demand_time: float = 0.0  # When `demand` last changed.
     evaluators: set[str] = set()  # Boxes that evaluate the latest model no more. Never iterated.
     # After a split before version 1, until that version: the model whose trunk boxes have trained.
     trunk_id: str | None = None
-    # Those whose last update is an outlier or invalid. Never iterated.
-    discounted_boxes: set[str] = set()
+    # Those whose last update was rejected as invalid. Never iterated.
+    invalid_boxes: set[str] = set()
     # By box name: the members of which its last merged update had no samples.
     empty_members: dict[str, tuple[str, ...]] = {}
     # Those whose last lease with `evaluate` lacked a member's result. Never iterated.
@@ -387,6 +369,7 @@ class Task(Struct):
     pending_changes: list[TaskChange] = []  # In order of from_version.
     site_metrics: dict[str, SiteMeans] = {}  # Each from the last version with the site's updates.
     splits: list[Split] = []
+    dominant_box: DominantBox | None = None  # In the latest version.
     was_paused: bool = False  # When it last finished. An extension restores that status.
     rankings: list[Ranking] = []  # Earlier and scheduled ones, whose best versions are retained.
     initial_digest: str = ""  # Of version 0. Empty if an earlier release dropped that record.

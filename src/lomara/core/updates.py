@@ -1,7 +1,6 @@
 """Commit of updates and evaluations."""
 
 from lomara.core.blobs import add_blob, discard_blobs, is_referenceable
-from lomara.core.bounds import record_integer_changes
 from lomara.core.context import Context
 from lomara.core.demand import get_latest_version, get_open_version
 from lomara.core.empty_updates import refuse_empty_updates
@@ -18,6 +17,7 @@ from lomara.core.leases import (
     get_lease_tasks,
     revoke_lease,
 )
+from lomara.core.limits import record_accepted_norms, record_excess
 from lomara.core.members import STALENESS_EXPONENT, record_empty_members
 from lomara.core.metrics import (
     add_scalars,
@@ -27,7 +27,6 @@ from lomara.core.metrics import (
     is_non_finite,
     select_declared_scalars,
 )
-from lomara.core.outliers import add_sum, list_doubtful_leases
 from lomara.core.rounds import advance_round
 from lomara.core.state import ClusterState, Job, Lease, ManifestEntry, Round, Sum
 from lomara.core.task_records import get_lease_record, record_update
@@ -82,20 +81,16 @@ def commit_sum(context: Context, report: SumStored) -> SumVerdict:
         discard_blobs(context, [report.blob])
         return verdict
 
-    jobs, base_version = get_lease_jobs(state, leases[0]), get_base_version(leases[0])
+    jobs = get_lease_jobs(state, leases[0])
     if refused := refuse_empty_updates(context, jobs, report, leases):
         answers = (get_answer(state, lease.id) for lease in refused)
         verdict.rejected += (answer for answer in answers if isinstance(answer, Rejection))
         discard_blobs(context, [report.blob])
         return verdict
-    for job in jobs if report.is_divisible else ():
-        verdict.separated += tuple(list_doubtful_leases(state, job, base_version, report.updates))
-    if verdict.separated:
-        discard_blobs(context, [report.blob])
-        return verdict
 
     for job in jobs:
         _add_sum(state, job, report, leases)
+        record_accepted_norms(context, job, report, leases)
     for lease in leases:
         decide_lease(context, lease, None)
     for job in jobs:
@@ -147,19 +142,12 @@ def _add_sum(state: ClusterState, job: Job, report: SumStored, leases: list[Leas
     base_version = get_base_version(leases[0])
     staleness = get_open_version(state, job) - 1 - base_version
     scale = (1.0 + staleness) ** -STALENESS_EXPONENT
-    item = Sum(add_blob(state, report.blob), 0, 0, scale, _get_source_members(job, leases[0]))
-    # Workers that report no origin did not keep outliers in separate sums.
-    may_hold = report.origin is not None and job.spec.privacy is None
-    add_sum(
-        state,
-        job,
-        item,
-        base_version,
-        report.updates,
-        may_hold=may_hold,
-        pooled_verdict=report.pooled_verdict,
+    index = current.sums[-1].end_index if current.sums else 0
+    item = Sum(
+        add_blob(state, report.blob), index, index + 1, scale, _get_source_members(job, leases[0])
     )
-    held = next((x for x in current.held_sums[-1:] if x.sum is item), None)
+    current.sums.append(item)
+    current.total_weight += sum(update.weight for update in report.updates)
     box_names = [lease.box for lease in leases]
     for update, box_name in zip(report.updates, box_names, strict=True):
         record_empty_members(job, box_name, update)
@@ -179,8 +167,6 @@ def _add_sum(state: ClusterState, job: Job, report: SumStored, leases: list[Leas
         if update.members:
             entry.members, entry.undiscounted_weight = update.members, update.weight
         current.entries.append(entry)
-        if update.integer_changes is not None and job.spec.privacy is None:
-            record_integer_changes(current, box_name, update.integer_changes)
         if has_affinity:
             _add_affinity(current, update, len(job.tasks))
     sites = [state.boxes[name].site for name in box_names]
@@ -199,12 +185,8 @@ def _add_sum(state: ClusterState, job: Job, report: SumStored, leases: list[Leas
                 scalars = select_declared_scalars(task.spec, scalars)
             if scalars and weight:
                 means, best_metric = current.metrics.setdefault(name, {}), task.spec.best_metric
-                if held is not None:
-                    declared = select_declared_scalars(task.spec, scalars)
-                    held.scalar_reports += ((name, declared, weight),)
-                else:
-                    add_scalars(job, means, scalars, weight)
-                    count_non_finite(job.scalars, means, scalars)
+                add_scalars(job, means, scalars, weight)
+                count_non_finite(job.scalars, means, scalars)
                 if best_metric and is_non_finite(scalars, best_metric):
                     record_error(task, state.boxes[box_name], "not_finite", state.time)
                 by_site = current.site_metrics.setdefault(name, {})
@@ -243,15 +225,18 @@ def reject_update(context: Context, report: UpdateRejected) -> None:
     lease = find_lease(context.state, report.lease)
     if lease is None or lease.decision != "open":
         return
+    jobs = get_lease_jobs(context.state, lease)
     # The message may have the update's norm.
-    is_private = any(job.spec.privacy for job in get_lease_jobs(context.state, lease))
+    is_private = any(job.spec.privacy for job in jobs)
     message = "the update of a private task is invalid" if is_private else report.message
     count_error(context.state, lease, report.code, message)
-    if report.code == "invalid":
-        # Only a receipt replaces the box's residual, which alone may exceed max_update_norm.
-        for job in get_lease_jobs(context.state, lease):
-            job.discounted_boxes.add(lease.box)
     decide_lease(context, lease, report.code)
+    for job in jobs:
+        if report.code == "invalid":
+            # Only a receipt replaces the box's residual, which alone may exceed the limit.
+            job.invalid_boxes.add(lease.box)
+        if report.excess and not is_private:
+            record_excess(context, job, lease.box, report.excess, report.comparable_leases)
 
 
 def resolve_update(context: Context, worker_name: str, lease_id: str) -> None:

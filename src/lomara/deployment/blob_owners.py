@@ -26,5 +26,5 @@ def _list_task_blobs(state: ClusterState, task: Task) -> Iterator[tuple[str | No
     yield job.trunk_id, "the model in training"
     yield job.optimizer_state_id, "optimizer state"
     for job_round in filter(None, (job.sealed_round, job.open_round)):
-        for item in (*job_round.sums, *(held.sum for held in job_round.held_sums)):
+        for item in job_round.sums:
             yield item.blob_id, "unpublished updates"

@@ -125,5 +125,6 @@ class GatewayContext(IngestContext):
                 report = link.BoxSent(message, is_evaluation_held=True)
         elif isinstance(report, link.UpdateRejected) and self.policy.min_sum_size > 1:
             message_text = "the site's gateway rejected the update; its box's log has the reason"
-            report = link.UpdateRejected(report.lease, report.code, message_text)
+            excess = report.excess and replace(report.excess, norm=None)
+            report = replace(report, message=message_text, excess=excess)
         super().send_report(report)

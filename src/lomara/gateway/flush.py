@@ -25,7 +25,6 @@ _ADDITION_HISTORY_BYTES = 4e9
 # Until its receipt, an update keeps its box from training a later version of the task. Once there
 # is one, it waits at most this many times its upload's duration. See journal/gateway-hold.md.
 SUPERSEDED_HOLD_FACTOR = 2.0
-_REVIEW_SECONDS = 2.0  # Real seconds within which the worker reviews its waiting updates.
 
 
 def get_send_phase(gateway: str, job: str) -> float:
@@ -153,17 +152,6 @@ class GatewayFlushRule(FlushRule):
         """Whether a round waits for the update, whose partners may be on another worker."""
         is_awaited = any(not deadline.due_time for deadline in self._list_deadlines(ticket))
         return self._has_other_workers and is_awaited and now > ticket.deadline
-
-    def is_verdict_due(
-        self, ticket: Ticket, now: float, waiting_count: int, *, is_witness_expected: bool
-    ) -> bool:
-        """Whether the update can wait for no further witness."""
-        if self.is_closed(ticket) or now > ticket.deadline + MAX_HOLD_SECONDS / 2:
-            return True
-        due_time = min(deadline.due_time for deadline in self._list_deadlines(ticket))
-        real_seconds = self._estimate_delivery_seconds(ticket, waiting_count) + _REVIEW_SECONDS
-        send_time = due_time - self._clock.to_cluster_seconds(real_seconds)
-        return not due_time or (now >= send_time and not is_witness_expected)
 
     def is_abandoned(self, ticket: Ticket, now: float) -> bool:
         return not self._list_deadlines(ticket) or now > ticket.deadline + MAX_HOLD_SECONDS

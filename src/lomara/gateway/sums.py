@@ -15,12 +15,19 @@ from lomara.aggregator.tickets import SumKey, Ticket
 from lomara.gateway.context import SUM_MEMORY_SHARE, GatewayContext
 from lomara.gateway.flush import GatewayFlushRule
 from lomara.gateway.held import HeldUpdates, UpdateRecord
-from lomara.gateway.privacy import SumGroups, compute_sum_id, omit_rare_heads, pool_updates
-from lomara.gateway.verdicts import UpdateJudge
+from lomara.gateway.privacy import (
+    SumGroups,
+    compute_pooled_norm,
+    compute_sum_id,
+    is_norm_comparable,
+    omit_rare_heads,
+    pool_updates,
+)
 from lomara.protocol import link
 from lomara.protocol.box import Receipt, Rejection
 from lomara.protocol.errors import RETRYABLE_CODES, LomaraError
 from lomara.protocol.gateways import MAX_SUM_SIZE
+from lomara.protocol.limits import NormExcess
 from lomara.protocol.tensors import Layout, compute_digest
 from lomara.protocol.values import parse_lease_id
 from lomara.storage.disk_threads import DiskThreads
@@ -50,7 +57,6 @@ def _describe_member(ticket: Ticket, update: link.Update) -> SumMember:
         update.norm,
         update.scalars,
         update.affinity,
-        update.integer_changes,
         update.member_sample_counts,
     )
 
@@ -101,14 +107,11 @@ class GatewaySumWriter(SumWriter):
             context,
             self._gateway_rule,
             CentralSumStore(context, egress_log),
-            SumCommitter(
-                MAX_SUM_SIZE, self._partition_updates, is_divisible=policy.min_sum_size == 1
-            ),
+            SumCommitter(MAX_SUM_SIZE, self._partition_updates),
             context.get_memory_share(SUM_MEMORY_SHARE),
         )
         self.groups = SumGroups(policy.min_sum_size)
         self._min_sum_size = policy.min_sum_size
-        self._judge = UpdateJudge(self._gateway_rule, context.cluster_clock)
         self._held = held
         self.members_error: str | None = None  # Of the last attempt to save a sum's members.
         self._threads = DiskThreads("held", _DISK_THREAD_COUNT)
@@ -146,8 +149,7 @@ class GatewaySumWriter(SumWriter):
         except OSError as error:
             logger.warning("cannot save an update, which a restart would lose: %s", error)
         await self._has_deadlines.wait()
-        with self._judge.hold_update(ticket, update):
-            answer = await super().commit_update(ticket, layout, slot, digest, update)
+        answer = await super().commit_update(ticket, layout, slot, digest, update)
         self._held_lease_ids.discard(lease_id)
         with contextlib.suppress(OSError):
             await self._threads.run(self._held.delete_update, lease_id)
@@ -155,13 +157,19 @@ class GatewaySumWriter(SumWriter):
             await self._release_group(lease_id, is_acknowledged=isinstance(answer, Receipt))
         return answer
 
+    def list_comparable_leases(self, ticket: Ticket, excess: NormExcess) -> tuple[str, ...]:
+        """Without the rejected box they may be too few for a sum, which would report their norm."""
+        if self._min_sum_size == 1 or excess.key != "max_norm_ratio":
+            return ()
+        ratio = ticket.limits.max_norm_ratio
+        waiting = self._committer.list_waiting_updates(ticket.sum_key)[:MAX_SUM_SIZE]
+        return tuple(x.lease for x in waiting if is_norm_comparable(x, excess, ratio))
+
     def set_directory(self, directory: link.Directory) -> None:
         self._gateway_rule.set_directory(directory)
 
     def set_deadlines(self, order: link.RoundDeadlines) -> None:
         self._gateway_rule.deadlines = order.deadlines
-        if self._min_sum_size > 1:
-            self._judge.set_references(order.references, self._context.link.get_cluster_time())
         self._has_deadlines.set()
         self.review_updates()
 
@@ -221,11 +229,7 @@ class GatewaySumWriter(SumWriter):
         )
         # Below 2 * min_sum_size - 1, a division could leave too few updates for another sum.
         max_size = min(max(usual_size, 2 * self._min_sum_size - 1), largest_size, MAX_SUM_SIZE)
-        verdicts = None
-        if self._min_sum_size > 1:
-            tickets = [self._members[update.lease].ticket for update in updates]
-            verdicts = self._judge.judge_updates(tickets, self._context.link.get_cluster_time())
-        return self.groups.partition(updates, max_size, verdicts)
+        return self.groups.partition(updates, max_size)
 
     def _reserve_memory(
         self, size: int, ticket: Ticket
@@ -246,7 +250,8 @@ class GatewaySumWriter(SumWriter):
         send_time = time.monotonic()
         rule.record_addition(len(batch.updates) * ticket.model.size, send_time - start_time)
         stored = await self._store_total(batch, total)
-        stored.pooled_verdict = self._judge.judge_sum(ticket, batch.updates)
+        if self._min_sum_size > 1:
+            stored.pooled_norm = compute_pooled_norm(batch.updates)
         end_time = time.monotonic()
         rule.record_delivery(ticket.job, end_time - send_time)
         if end_time - start_time > _SLOW_SUM_SECONDS:

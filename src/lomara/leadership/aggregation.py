@@ -6,7 +6,6 @@ from collections.abc import Collection, Set
 from dataclasses import dataclass, field
 
 from lomara.core.blobs import get_blob
-from lomara.core.bounds import compute_integer_limits
 from lomara.core.members import create_head_rules, get_optimizer
 from lomara.core.privacy import compute_noise_deviation
 from lomara.core.state import ClusterState, Job, Round, Worker
@@ -279,22 +278,19 @@ class AggregationDispatcher:
     def _create_aggregation(self, job: Job) -> AggregateRound:
         sealed, state_id = job.sealed_round, job.optimizer_state_id
         assert sealed is not None
-        integer_limits = compute_integer_limits(sealed)
         optimizer, variance_tensors = get_optimizer(self._state, job)
         manifest = {
             "format_version": MANIFEST_FORMAT_VERSION,
             "total_weight": sealed.total_weight,
             "updates": sealed.entries,
         }
-        if integer_limits is not None:
-            manifest["integer_limits"] = integer_limits
         if noise_deviation := compute_noise_deviation(self._state, job, sealed):
             manifest["noise_deviation"] = noise_deviation
         statistics = plan_statistics(self._state, job, sealed)
         if statistics and not statistics.base_weights:
             manifest["has_lost_base"] = True
         head_rules = create_head_rules(self._state, job, sealed)
-        first_manifest, *other_manifests = encode_manifests(job, sealed, manifest, head_rules or {})
+        first_manifest, *other_manifests = encode_manifests(job, sealed, manifest)
         return AggregateRound(
             inputs=self._create_inputs(job, sealed),
             total_weight=sealed.total_weight,
@@ -304,7 +300,6 @@ class AggregationDispatcher:
             manifest=first_manifest,
             other_manifests=tuple(other_manifests),
             head_rules=head_rules,
-            integer_limits=integer_limits,
             variance_tensors=variance_tensors,
             noise_deviation=noise_deviation,
             statistics=statistics,

@@ -26,6 +26,7 @@ from lomara.core.commands import (
 )
 from lomara.core.context import Context
 from lomara.core.machine import apply_command
+from lomara.core.norm_sample import MIN_SAMPLE_SIZE
 from lomara.core.observer import ObserverPair
 from lomara.core.splits import plan_member_split
 from lomara.core.state import ClusterState, Job, Lease
@@ -37,7 +38,6 @@ from lomara.leadership.expiry import ExpiryQueue
 from lomara.leadership.explanations import explain_share
 from lomara.leadership.formats import convert_to_stored_form, decode_snapshot, encode_snapshot
 from lomara.leadership.gateways import (
-    DeadlineBroadcast,
     create_round_deadlines,
     list_unticketed_leases,
 )
@@ -65,6 +65,7 @@ from lomara.protocol.link import (
     OrderFailed,
     ReportFrame,
     RoundAggregated,
+    RoundDeadlines,
     SumsCompacted,
     WorkerInfo,
 )
@@ -124,7 +125,7 @@ class Controller:
         self._retirement = BoxRetirement(state)
         self._grants = GrantWriter(state)
         self._pools = WorkerPools(state, self.credits)
-        self._deadlines = DeadlineBroadcast()
+        self._deadlines: RoundDeadlines | None = None
         self._allocator = CreditAllocator(state, self.credits, self._explain_scheduled_share)
         self._relocator = LeaseRelocator(state, self.credits, self._choose_successor)
         self.sessions = SessionMonitor(state)
@@ -339,6 +340,8 @@ class Controller:
                     scheduler.defer_job(job)
                 continue
             decision.upload_worker = upload_worker
+            supply = scheduler.jobs[job.name].supply
+            decision.eligible_box_count = min(supply.box_count, MIN_SAMPLE_SIZE)
             if not self._apply_decision(decision):
                 continue
             lease = state.boxes[decision.box].leases[job.leases[decision.box]]
@@ -372,7 +375,8 @@ class Controller:
             context.orders[worker_name].insert(0, directory)
         if directory.gateways:
             deadlines = create_round_deadlines(self.state)
-            is_changed = self._deadlines.record_order(self.state, deadlines)
+            is_changed = deadlines != self._deadlines
+            self._deadlines = deadlines
             for info in directory.gateways:
                 if is_changed or info.name in self._new_links:
                     context.orders[info.name].insert(0, deadlines)

@@ -4,31 +4,27 @@ A gateway is a worker with one site's rights. Its reports are filtered before th
 """
 
 import math
-from collections import Counter
+import sys
 from collections.abc import Callable, Iterable
 from itertools import islice
-from statistics import median_low
 
 from msgspec.structs import replace
 
 from lomara.core.demand import can_publish, get_open_version
 from lomara.core.evaluation_pools import list_due_evaluations
-from lomara.core.leases import get_job_leases
-from lomara.core.magnitudes import MIN_WITNESS_COUNT, create_outlier_terms
 from lomara.core.rounds import get_end_time, is_abort_due
 from lomara.core.state import ClusterState, Job, Lease
-from lomara.core.task_records import get_records
 from lomara.protocol import link
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.gateways import get_task_key
 from lomara.protocol.health import WorkerHealth
+from lomara.protocol.limits import NormExcess
 
 MAX_REJECTION_LENGTH = 500
 _MAX_NUMBER = 10**15
 _MAX_SERIAL_LENGTH = 40  # Hexadecimal digits of the 20 bytes that X.509 allows.
 _MIN_CREDIT = 1e-3
 _BOXES_PER_SAMPLE_STEP = 12_500
-_REFERENCE_INTERVAL_SECONDS = 0.5  # Real seconds.
 
 
 def is_box_of_site(state: ClusterState, box_name: str, site: str) -> bool:
@@ -57,8 +53,14 @@ def filter_frame(
     return link.ReportFrame(int(_clamp_number(frame.sequence)), reports, credits)
 
 
-def _clamp_number(value: float, minimum: float = 0.0) -> float:
-    return minimum if math.isnan(value) else min(max(value, minimum), _MAX_NUMBER)
+def _clamp_number(value: float, minimum: float = 0.0, maximum: float = _MAX_NUMBER) -> float:
+    return minimum if math.isnan(value) else min(max(value, minimum), maximum)
+
+
+def _clamp_excess(excess: NormExcess) -> NormExcess:
+    norm = excess.norm and _clamp_number(excess.norm, maximum=sys.float_info.max)
+    sample_count = int(_clamp_number(excess.sample_count, minimum=1))
+    return NormExcess(norm, sample_count, _clamp_number(excess.limit), excess.key)
 
 
 def _filter_report(
@@ -85,7 +87,8 @@ def _filter_report(
             return report
         case link.UpdateRejected():
             check_leases(report.lease)
-            return replace(report, message=report.message[:MAX_REJECTION_LENGTH])
+            excess = report.excess and _clamp_excess(report.excess)
+            return replace(report, message=report.message[:MAX_REJECTION_LENGTH], excess=excess)
         case link.ReserveMembers():
             check_leases(*report.leases)
             return report
@@ -96,7 +99,8 @@ def _filter_report(
                 return report
         case link.SumStored() if is_signed(report):
             check_leases(*(update.lease for update in report.updates))
-            return replace(report, signature=b"")
+            pooled_norm = report.pooled_norm and _clamp_number(report.pooled_norm)
+            return replace(report, signature=b"", pooled_norm=pooled_norm)
         case link.SpoolChanged(spool_bytes):
             return link.SpoolChanged(int(_clamp_number(spool_bytes)))
     raise LomaraError("forbidden", f"a gateway may not report this {type(report).__name__}")
@@ -118,26 +122,10 @@ def restrict_directory(state: ClusterState, directory: link.Directory, site: str
     )
 
 
-def restrict_deadlines(
-    state: ClusterState, order: link.RoundDeadlines, site: str
-) -> link.RoundDeadlines:
-    """Leave out other sites' evaluations and box names, and the sizes of tasks without the site."""
-    references = {}
-    for name, task in state.tasks.items() if state.gateway_sites.get(site, 1) > 1 else ():
-        reference = order.references.get(key := get_task_key(name, task.id))
-        if reference is None or not any(site in x.sites for x in get_records(state, task)):
-            continue
-        magnitudes = {
-            box if _is_known_box_of_site(state, box, site) else f":{index}": item
-            for index, (box, item) in enumerate(reference.magnitudes.items())
-        }
-        references[key] = replace(reference, magnitudes=magnitudes)
+def restrict_deadlines(order: link.RoundDeadlines, site: str) -> link.RoundDeadlines:
+    """Leave out other sites' evaluations."""
     due = tuple(item for item in order.due_evaluations if item.site == site)
-    return link.RoundDeadlines(order.deadlines, due, references)
-
-
-def _is_known_box_of_site(state: ClusterState, box_name: str, site: str) -> bool:
-    return box_name in state.boxes and state.boxes[box_name].site == site
+    return link.RoundDeadlines(order.deadlines, due)
 
 
 def list_unticketed_leases(state: ClusterState, reports: Iterable[link.Report]) -> list[Lease]:
@@ -152,41 +140,12 @@ def list_unticketed_leases(state: ClusterState, reports: Iterable[link.Report]) 
 def create_round_deadlines(state: ClusterState) -> link.RoundDeadlines:
     """List the jobs that can still publish an update."""
     order = link.RoundDeadlines({}, list_due_evaluations(state))
-    has_min_sum_size = any(size > 1 for size in state.gateway_sites.values())
     for job in state.jobs.values():
         if can_publish(state, job):
             keys = [get_task_key(name, state.tasks[name].id) for name in job.tasks]
             deadline = _create_deadline(state, job)
             order.deadlines |= dict.fromkeys(keys, deadline)
-            if has_min_sum_size:
-                order.references |= dict.fromkeys(keys, _create_reference(state, job, deadline))
     return order
-
-
-class DeadlineBroadcast:
-    """Decides when RoundDeadlines is sent again. Its references change with most sums."""
-
-    def __init__(self) -> None:
-        self._order: link.RoundDeadlines | None = None
-        self._reference_time = 0.0  # Until then, a change of the references alone is not sent.
-        self._site_use_count = 0
-
-    def record_order(self, state: ClusterState, order: link.RoundDeadlines) -> bool:
-        """Return whether every gateway must receive `order`."""
-        previous = self._order
-        if previous and state.time < self._reference_time:
-            previous = replace(previous, references=order.references)
-        # A site's first lease of a task entitles it to the reference, which its update needs.
-        site_use_count = _count_site_uses(state) if order.references else 0
-        if order == previous and site_use_count == self._site_use_count:
-            return False
-        self._site_use_count = site_use_count
-        self._order, self._reference_time = order, state.get_time_after(_REFERENCE_INTERVAL_SECONDS)
-        return True
-
-
-def _count_site_uses(state: ClusterState) -> int:
-    return sum(len(x.sites) for task in state.tasks.values() for x in get_records(state, task))
 
 
 def _is_minimum_sent(state: ClusterState, job: Job) -> bool:
@@ -204,7 +163,7 @@ def _is_minimum_sent(state: ClusterState, job: Job) -> bool:
 
 
 def _count_possible_boxes(state: ClusterState, job: Job) -> int:
-    """Every lease that no longer runs may be a held update, which may corroborate an outlier."""
+    """Every lease that no longer runs may be a held update."""
     return len(job.open_round.boxes) + len(job.leases) - state.tasks[job.tasks[0]].running_count
 
 
@@ -233,50 +192,3 @@ def _create_deadline(state: ClusterState, job: Job) -> link.RoundDeadline:
         latest_version=task.versions[-1].number,
         is_cancelled=task.status == "cancelled",
     )
-
-
-def _create_reference(
-    state: ClusterState, job: Job, deadline: link.RoundDeadline
-) -> link.OutlierReference:
-    current, possible_count = job.open_round, _count_possible_boxes(state, job)
-    is_training = state.tasks[job.tasks[0]].running_count > 0
-    lacks_boxes = current.minimum_time is None and not (deadline.due_time or is_training)
-    terms = create_outlier_terms(state, job, possible_count)
-    if job.spec.privacy:  # It has no outliers.
-        terms = replace(terms, max_update_norm=math.inf, max_sample_count=_MAX_NUMBER)
-    recent = [x for x in job.magnitudes.values() if x.base_version >= terms.oldest_version]
-    return link.OutlierReference(
-        terms=terms,
-        magnitudes=_replace_inflated_norms(job.magnitudes),
-        lease_count=min(len(job.leases), MIN_WITNESS_COUNT + 1),
-        is_witness_expected=possible_count < job.spec.min_updates
-        or (is_training and len(recent) < MIN_WITNESS_COUNT),
-        is_blocked=lacks_boxes and _are_several_sites_waiting(state, job),
-    )
-
-
-def _replace_inflated_norms(
-    magnitudes: dict[str, link.BoxMagnitude],
-) -> dict[str, link.BoxMagnitude]:
-    """One large update must not count as a witness once for each member of its sum."""
-    norms = [x.norm for x in magnitudes.values() if not (x.is_inflated or x.is_outlier)]
-    median = median_low(norms) if norms else math.inf
-    return {
-        name: replace(item, norm=min(item.norm, median)) if item.is_inflated else item
-        for name, item in magnitudes.items()
-    }
-
-
-def _are_several_sites_waiting(state: ClusterState, job: Job) -> bool:
-    """Whether two sites with min_sum_size each have that many updates of the job in no sum."""
-    counts: Counter[str] = Counter()
-    sites = set()
-    for lease in get_job_leases(state, job):
-        site = state.boxes[lease.box].site
-        is_waiting = lease.train and lease.decision == "open" and not lease.sum_id
-        counts[site] += is_waiting
-        if 1 < state.gateway_sites.get(site, 1) <= counts[site]:
-            sites.add(site)
-            if len(sites) > 1:
-                return True
-    return False

@@ -4,15 +4,19 @@ import logging
 from collections import defaultdict
 from collections.abc import Hashable, Iterable, Iterator
 
+from msgspec.structs import replace
+
 from lomara.core.blobs import get_blob
 from lomara.core.jobs import combine_specs, list_scalars
 from lomara.core.leases import get_lease_jobs
+from lomara.core.limits import create_limits
 from lomara.core.members import list_buffer_tensors
 from lomara.core.rounds import get_end_time
 from lomara.core.slices import list_changed_slices
 from lomara.core.state import ClusterState, Lease, Worker
 from lomara.core.task_records import list_lease_records
 from lomara.protocol.identifiers import FIRST_HISTORY_ID, UNASSIGNED_TASK_ID
+from lomara.protocol.limits import UpdateLimits
 from lomara.protocol.link import (
     DisconnectBox,
     GrantLeases,
@@ -25,7 +29,7 @@ from lomara.protocol.link import (
 from lomara.protocol.tasks import Member, TaskSpec, list_tensor_orders
 from lomara.protocol.values import get_non_finite_marker
 
-# The largest max_update_norm and max_sample_count, which apply to a task that sets none.
+# The largest max_sample_count, which applies to a task that sets none.
 MAX_BOUND = 10**15
 # Besides those of each best_metric. It covers four tasks' scalars, and bounds a ticket's size.
 _MAX_MARKER_COUNT = 128
@@ -49,6 +53,11 @@ def _create_member(state: ClusterState, spec: TaskSpec, task_id: str) -> Member:
 def _get_due_time(state: ClusterState, lease: Lease) -> float:
     job = get_lease_jobs(state, lease)[0]
     return 0.0 if job.spec.target_updates else get_end_time(job)
+
+
+def _create_lease_limits(state: ClusterState, lease: Lease) -> UpdateLimits:
+    specs = [record.spec for record in list_lease_records(state, lease)]
+    return create_limits(state, get_lease_jobs(state, lease)[0], specs)
 
 
 def _list_markers(specs: list[TaskSpec]) -> tuple[str, ...]:
@@ -80,8 +89,7 @@ def _create_terms(state: ClusterState, lease: Lease) -> LeaseTerms:
         encoding=spec.encoding,
         train_seconds=spec.train_seconds,
         model=get_blob(state, lease.model_id),
-        # Workers enforce the sensitivity to which a private task's noise is calibrated.
-        max_update_norm=privacy.clip_norm if privacy else spec.max_update_norm or MAX_BOUND,
+        limits=_create_lease_limits(state, lease),
         max_sample_count=1 if privacy else spec.max_sample_count or MAX_BOUND,
         # A deleted member's head enters no model, so its statistics need no pattern.
         buffer_tensors=list_buffer_tensors(spec, state.find_tasks(lease.task_keys)),
@@ -142,7 +150,7 @@ class GrantWriter:
                     lease.measure_affinity,
                     lease.upload_worker,
                     slices=list_changed_slices(box) or None,
-                    discard_residual=job is not None and box.name in job.discounted_boxes,
+                    discard_residual=job is not None and box.name in job.invalid_boxes,
                 )
             )
         for (worker_name, _), order in orders.items():
@@ -178,7 +186,7 @@ class GrantWriter:
             return None
 
     def _get_terms(self, lease: Lease) -> LeaseTerms:
-        """The terms of one key change only with the open round and the model's copies."""
+        """A key's terms change only with the open round, the limits and the model's copies."""
         state, key = self._state, _get_terms_key(lease)
         cached_key, terms = self._terms.get(lease.job, (None, None))
         if (
@@ -191,5 +199,8 @@ class GrantWriter:
             if len(self._terms) > len(state.jobs):
                 self._terms.clear()
             terms = _create_terms(state, lease)
+            self._terms[lease.job] = key, terms
+        elif terms.limits != (limits := _create_lease_limits(state, lease)):
+            terms = replace(terms, limits=limits)
             self._terms[lease.job] = key, terms
         return terms

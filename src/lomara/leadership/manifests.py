@@ -7,25 +7,18 @@ from msgspec.structs import replace
 
 from lomara.core.members import compute_head_total_weight, find_member_weight
 from lomara.core.state import Job, ManifestEntry, Round
-from lomara.protocol.link import HeadRules
-from lomara.protocol.values import IntegerChanges
 
 
-def encode_manifests(
-    job: Job, sealed: Round, manifest: Mapping[str, object], head_rules: Mapping[str, HeadRules]
-) -> list[bytes]:
+def encode_manifests(job: Job, sealed: Round, manifest: Mapping[str, object]) -> list[bytes]:
     """Return one manifest per member, or one for all if `manifest` has every member's values."""
-    limits = {task: x.integer_limits for task, x in head_rules.items() if x.integer_limits}
-    if not limits and not any(entry.members for entry in sealed.entries):
+    if not any(entry.members for entry in sealed.entries):
         return [msgspec.json.encode(manifest)]
-    members = (_describe_member(sealed, task, limits.get(task)) for task in job.tasks)
+    members = (_describe_member(sealed, task) for task in job.tasks)
     return [msgspec.json.encode({**manifest, **fields}) for fields in members]
 
 
-def _describe_member(sealed: Round, task: str, limits: IntegerChanges | None) -> dict[str, object]:
+def _describe_member(sealed: Round, task: str) -> dict[str, object]:
     fields: dict[str, object] = {"updates": [_describe_update(x, task) for x in sealed.entries]}
-    if limits:
-        fields["head_integer_limits"] = limits
     if any(find_member_weight(entry, task) for entry in sealed.entries):
         fields["total_weight"] = compute_head_total_weight(sealed, task)
         fields["trunk_total_weight"] = sealed.total_weight

@@ -9,10 +9,10 @@ from msgspec import Meta, Struct
 
 from lomara.protocol.box import SiteGateways
 from lomara.protocol.errors import ErrorCode
+from lomara.protocol.limits import LimitKey
 from lomara.protocol.tasks import TaskSpec, TaskStatus
 from lomara.protocol.values import (
     Digest,
-    IntegerChanges,
     Name,
     NonNegativeFloat,
     NonNegativeInt,
@@ -203,12 +203,12 @@ class RoundStatus(Struct):
     open_time: float
     due_time: float | None
     update_count: int
-    box_count: int  # Distinct boxes with an update that is no outlier. min_updates counts them.
+    box_count: int  # Distinct boxes with an acknowledged update. min_updates counts them.
     merging: bool  # The previous round is being aggregated. Clients depend on this name.
     abort_count: int
     min_box_count: int = 0  # The task's min_updates, or more if a contributor's site requires it.
     open_update_count: int = 0  # Leased or uploaded, with neither a receipt nor a rejection yet.
-    outlier_box_count: int = 0  # Not in box_count, unless a further update corroborates theirs.
+    outlier_box_count: int = 0  # Always 0. Released clients read it.
 
 
 class VersionInfo(Struct):
@@ -284,6 +284,25 @@ class Split(Struct):
     reason: str
 
 
+class RejectedBox(Struct):
+    """A box whose last update exceeded the limit on its norm."""
+
+    box: str
+    site: str
+    time: float
+    norm: float | None  # Null if its site has min_sum_size.
+    limit: float
+    key: LimitKey  # The task key that raises the limit.
+
+
+class DominantBox(Struct):
+    """A box with more than half of a round's weight."""
+
+    box: str
+    site: str
+    weight_fraction: float
+
+
 class TaskDetail(TaskSummary):
     cluster_time: float
     spec: TaskSpec
@@ -301,6 +320,8 @@ class TaskDetail(TaskSummary):
     best_version: int | None = None
     privacy: PrivacyStatus | None = None
     splits: list[Split] = []
+    rejected_boxes: list[RejectedBox] = []  # The most recent ones, oldest first.
+    dominant_box: DominantBox | None = None  # In the latest version, or in the first open round.
     error_advice: dict[str, str] = {}  # The remedy of each key of error_counts that has one.
 
 
@@ -363,7 +384,7 @@ class PendingLeases(Struct):
     task: str
     latest_version: int
     leases: list[str]  # Acknowledged, stored, and in no version up to latest_version.
-    outliers: list[str] = []  # Those of the open round's boxes that have only outliers so far.
+    outliers: list[str] = []  # Always empty. Released clients read it.
 
 
 class FamilyStatus(Struct):
@@ -441,21 +462,28 @@ class ManifestUpdate(Struct):
     sample_count: int
     staleness: int
     weight: float
-    is_outlier: bool = False  # Its weight is reduced: no other box sent a comparable update.
+    is_outlier: bool = False  # Its weight is reduced. Only if log format 2 or 3 acknowledged it.
     bundle: str | None = None  # The digest of the code that trained it.
     trunk_weight: float | None = None  # If set, `weight` applies only to the task's head_tensors.
     base_version: int | None = None  # Null if an earlier release averaged statistics as deltas.
+
+
+class IntegerLimits(Struct):
+    """The bounds to which log formats 1 to 3 clipped a version's mean integer delta."""
+
+    counter: int  # In tensors of one element.
+    table: int
 
 
 class Manifest(Struct):
     format_version: int
     total_weight: float  # The mean delta is the sum of weight * delta over this.
     updates: list[ManifestUpdate]
-    integer_limits: IntegerChanges | None = None  # On the mean delta, if one box was an outlier.
+    integer_limits: IntegerLimits | None = None
     noise_deviation: float = 0.0  # Of the noise on each element of that sum, in a private task.
     trunk_total_weight: float | None = None  # If set, total_weight applies only to head_tensors.
     has_lost_base: bool = False  # The version keeps the previous one's normalization statistics.
-    head_integer_limits: IntegerChanges | None = None  # Replaces integer_limits in head_tensors.
+    head_integer_limits: IntegerLimits | None = None  # Replaces integer_limits in head_tensors.
 
 
 # Credentials.

@@ -200,7 +200,7 @@ class Grant(Message, tag="grant"):
     # Each member's part of `scalars`, in a merged job. Only a cluster that sends this accepts
     # member_sample_counts.
     member_scalars: dict[str, tuple[str, ...]] | None = None
-    discard_residual: bool = False  # The box's last update of the job is an outlier or invalid.
+    discard_residual: bool = False  # The box's last update of the job was rejected as invalid.
     tensor_orders: TensorOrders | None = None  # They replace those in the model's metadata.
 
     @property

@@ -6,7 +6,7 @@ after the log batch that caused them commits, and can be lost in a failover. The
 grants, slices, revocations and rounds' orders; the worker repeats each SumStored without a verdict.
 """
 
-from typing import Annotated, Literal
+from typing import Annotated
 
 from msgspec import Meta, field
 
@@ -14,6 +14,7 @@ from lomara.protocol.box import Evaluation, Hello, Receipt, Rejection, Release, 
 from lomara.protocol.errors import ErrorCode
 from lomara.protocol.gateways import MAX_SUM_SIZE
 from lomara.protocol.health import WorkerHealth
+from lomara.protocol.limits import NormExcess, UpdateLimits
 from lomara.protocol.statistics import StatisticsPlan
 from lomara.protocol.tasks import (
     Encoding,
@@ -23,7 +24,7 @@ from lomara.protocol.tasks import (
     TensorOrders,
     TrainerConfig,
 )
-from lomara.protocol.values import Blob, Digest, IntegerChanges, LeaseId, Record
+from lomara.protocol.values import Blob, Digest, LeaseId, Record
 
 LINK_PATH = "/v1/internal/link"
 # In the refusal of a coordinator that has a quorum, while that quorum replaces its leader.
@@ -109,7 +110,6 @@ class Update(Record):
     norm: float
     scalars: dict[str, dict[str, float]]
     affinity: list[list[float]] | None = None  # [recipient][source], in member order.
-    integer_changes: IntegerChanges | None = None  # None: the model has no integer tensor.
     # By task, for the members whose sample count or weight is not that of the trunk, above.
     members: dict[str, MemberWeight] | None = None
 
@@ -137,11 +137,6 @@ class SumOrigin(Record):
     task_ids: tuple[str, ...]
 
 
-# What a gateway with min_sum_size found by the true norms of a sum's members: none is an outlier;
-# none is, but exactly one is far beyond most boxes; or some member is an outlier.
-PooledVerdict = Literal["accepted", "one_doubtful", "outlier"]
-
-
 class SumStored(Tagged):
     """The weighted sum of updates with one LeaseTerms.model is fsynced on blob.nodes."""
 
@@ -149,8 +144,8 @@ class SumStored(Tagged):
     updates: list[Update]
     origin: SumOrigin | None = None  # None in a log that was written without it.
     signature: bytes = b""  # In a gateway's report: by the worker that checked and stored the sum.
-    is_divisible: bool = False  # The sender obeys SumVerdict.separated. It is not signed.
-    pooled_verdict: PooledVerdict | None = None  # It is not signed.
+    # With min_sum_size: what each member counts as in the job's median norm. It is not signed.
+    pooled_norm: float | None = None
 
 
 class ReserveMembers(Tagged):
@@ -175,6 +170,9 @@ class UpdateRejected(Tagged):
     lease: str
     code: ErrorCode
     message: str
+    excess: NormExcess | None = None
+    # With min_sum_size: updates that wait for a sum, and are within max_norm_ratio of this one.
+    comparable_leases: Annotated[tuple[LeaseId, ...], Meta(max_length=MAX_SUM_SIZE)] = ()
 
 
 class SumsCompacted(Tagged):
@@ -302,7 +300,7 @@ class LeaseTerms(Record):
     encoding: Encoding
     train_seconds: float
     model: Blob
-    max_update_norm: float
+    limits: UpdateLimits
     max_sample_count: int
     buffer_tensors: tuple[str, ...] = ()
     is_uplink_fixed: bool = False
@@ -379,7 +377,6 @@ class SumVerdict(Tagged):
     blob_id: str
     acknowledged: list[str]
     rejected: list[Rejection]
-    separated: tuple[str, ...] = ()  # Undecided leases that may be outliers: one sum for each.
 
 
 class MembersReserved(Tagged):
@@ -394,47 +391,6 @@ class CheckHeldUpdate(Tagged):
     """A box has asked another worker about this update. Resolve it unless the gateway holds it."""
 
     lease: str
-
-
-class BoxMagnitude(Record):
-    """The largest recent update of one box, and its latest sample count."""
-
-    base_version: int
-    norm: float
-    sample_count: int
-    accepted_norm: float  # Of its last update that was no outlier, or 0.
-    is_outlier: bool = False  # A seal has discounted it, so it corroborates no other update.
-    # Of its accepted norms per sample to the others'. 0: unknown.
-    max_per_sample_ratio: float = 0.0
-    is_inflated: bool = False  # `norm` is a mean with a doubtful update of another box.
-    # By task: the latest positive count of each merged member for which it is not sample_count.
-    member_sample_counts: dict[str, int] | None = None
-
-    def get_sample_count(self, task: str) -> int:
-        return (self.member_sample_counts or {}).get(task, self.sample_count)
-
-
-class OutlierTerms(Record):
-    """What a job's outlier limits depend on, besides its boxes' magnitudes."""
-
-    oldest_version: int  # The oldest base version whose updates count as recent.
-    model_norm: float
-    scale_limit: float  # The limit on a norm without a reference.
-    max_update_norm: float | None
-    max_sample_count: int | None
-    box_count: int  # In the round.
-    max_sample_counts: dict[str, int | None] = field(default_factory=dict)  # Each member's own.
-
-
-class OutlierReference(Record):
-    """What a gateway with min_sum_size needs to judge a job's updates as the leader would."""
-
-    terms: OutlierTerms
-    magnitudes: dict[str, BoxMagnitude]  # By box. Those of other sites have no real name.
-    lease_count: int  # Of the job, up to the 3 that a comparison needs.
-    is_witness_expected: bool  # The round is likely to wait for further boxes at its due time.
-    # The round waits only for updates that several sites hold, which may corroborate each other.
-    is_blocked: bool
 
 
 class DueEvaluations(Record):
@@ -463,8 +419,6 @@ class RoundDeadlines(Tagged):
 
     deadlines: dict[str, RoundDeadline]  # By get_task_key. An absent task takes no update.
     due_evaluations: tuple[DueEvaluations, ...] = ()
-    # By get_task_key, for a site with min_sum_size.
-    references: dict[str, OutlierReference] = field(default_factory=dict)
 
 
 class SumInput(Record):
@@ -505,7 +459,6 @@ class HeadRules(Record):
     total_weight: float
     buffer_tensors: tuple[str, ...]
     variance_tensors: tuple[str, ...]
-    integer_limits: IntegerChanges | None = None  # None: those of the trunk.
 
 
 class AggregateRound(Tagged, tag="MergeRound"):
@@ -517,7 +470,6 @@ class AggregateRound(Tagged, tag="MergeRound"):
     optimizer_state: Blob | None
     optimizer_members: list[Member]  # Whose tensor names optimizer_state uses.
     manifest: bytes  # Stored as it is.
-    integer_limits: IntegerChanges | None = None  # The mean delta is clipped to them.
     variance_tensors: tuple[str, ...] = ()  # Patterns, among the optimizer's buffer_tensors.
     noise_deviation: float = 0.0  # Of the Gaussian noise to add to each element of the total.
     head_rules: dict[str, HeadRules] | None = None  # By task.

@@ -8,6 +8,7 @@ from typing import Annotated, Literal
 
 from msgspec import Meta, Struct, field
 
+from lomara.protocol.limits import DEFAULT_MAX_NORM_RATIO
 from lomara.protocol.values import (
     BundleDigest,
     Name,
@@ -80,8 +81,10 @@ class TaskSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     evaluation_box_count: NonNegativeInt = 0
     optimizer: OptimizerSpec = OptimizerSpec()
     encoding: Encoding = "native"
-    max_update_norm: PositiveFloat | None = None  # None: compared with other boxes.
-    max_sample_count: PositiveInt | None = None  # None: compared with other boxes.
+    max_update_norm: PositiveFloat | None = None  # None: max_norm_ratio applies.
+    max_sample_count: PositiveInt | None = None  # A larger count has the weight of this one.
+    # An update is rejected if its norm exceeds this multiple of the median over boxes.
+    max_norm_ratio: Annotated[float, Meta(gt=1, le=1e15)] = DEFAULT_MAX_NORM_RATIO
     # The scalars that boxes may report besides `loss` and `accuracy`.
     scalars: Annotated[tuple[Name, ...], Meta(max_length=30)] = ()
     config: TrainerConfig = {}  # Passed to the trainer.

@@ -1,6 +1,5 @@
 """Constrained value types and the base class of internal records."""
 
-from collections.abc import Iterable, Mapping, Sequence
 from typing import Annotated
 
 from msgspec import Meta, Struct
@@ -43,61 +42,6 @@ class Blob(Record):
     digest: str  # XXH3-128 of the bytes, in hexadecimal.
     size: int
     nodes: list[str]
-
-
-MAX_TABLE_ID_COUNT = 16
-TRUNK_PART = ""
-_TableIds = Annotated[tuple[NonNegativeInt, ...], Meta(max_length=MAX_TABLE_ID_COUNT)]
-
-
-class PartChanges(Struct, gc=False, omit_defaults=True):
-    counter: NonNegativeInt
-    table: NonNegativeInt
-    table_ids: _TableIds = ()
-
-
-_Parts = Annotated[dict[Annotated[str, Meta(max_length=64)], PartChanges], Meta(max_length=65)]
-
-
-class IntegerChanges(Struct, gc=False, omit_defaults=True):
-    """The largest absolute change of one element, for each kind of integer tensor."""
-
-    counter: int  # In tensors of one element, which training usually advances.
-    table: int  # In larger tensors, which are usually constant.
-    table_ids: _TableIds = ()  # The least hashes of the changed tables' names.
-    # If a merged job's heads have integer tensors: the three fields above for TRUNK_PART, and for
-    # each task's own model, which is the trunk and its head.
-    parts: _Parts | None = None
-
-    def get_part(self, name: str) -> "IntegerChanges":
-        """Without a record of that part, return the whole, which bounds it."""
-        part = (self.parts or {}).get(name, self)
-        return IntegerChanges(part.counter, part.table, part.table_ids)
-
-    def set_parts(self, parts: Mapping[str, "IntegerChanges"]) -> None:
-        self.parts = {
-            name: PartChanges(x.counter, x.table, x.table_ids) for name, x in parts.items()
-        } or None
-
-
-def list_part_names(changes: Iterable[IntegerChanges]) -> list[str]:
-    return sorted({name for item in changes for name in item.parts or ()})
-
-
-def merge_integer_changes(changes: Sequence[IntegerChanges]) -> IntegerChanges:
-    """Return the largest of each change, and the union of the tables."""
-    merged = IntegerChanges(
-        max((item.counter for item in changes), default=0),
-        max((item.table for item in changes), default=0),
-        tuple(sorted({x for item in changes for x in item.table_ids})[:MAX_TABLE_ID_COUNT]),
-    )
-    merged.set_parts(
-        {
-            name: merge_integer_changes([item.get_part(name) for item in changes])
-            for name in list_part_names(changes)
-        }
-    )
-    return merged
 
 
 def get_non_finite_marker(name: str) -> str:

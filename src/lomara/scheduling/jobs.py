@@ -205,7 +205,7 @@ class JobState:
         current = self.job.open_round
         required_count = max(self.min_updates, current.min_box_count)
         for name, boxes in current.empty_boxes.items():
-            empty_count = len(boxes - current.outlier_boxes if current.outlier_boxes else boxes)
+            empty_count = len(boxes)
             minimum = max(self._member_minimums.get(name, 0), current.min_box_count)
             required_count = max(required_count, minimum + empty_count)
         if required_count > current.box_count:

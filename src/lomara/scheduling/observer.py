@@ -197,6 +197,10 @@ class SchedulingObserver(StateObserver):
             job.failure_count += 1
             job.failed_boxes.add(lease.box)
 
+    def on_limit_raised(self, job: Job, box: Box) -> None:
+        self.fleet.boxes[box.name].failures.pop(job.name, None)
+        self.on_box_changed(box)
+
     def on_work_discarded(self, job: Job) -> None:
         if job.leases and (state := self.jobs.get(job.name)):
             state.discard_times = (state.discard_times[1], self.state.time)

@@ -16,7 +16,6 @@ from lomara.protocol.values import (
     Affinity,
     Blob,
     Digest,
-    IntegerChanges,
     MemberSampleCounts,
     NonNegativeFloat,
     NonNegativeInt,
@@ -76,7 +75,6 @@ class SumMember(Struct, forbid_unknown_fields=True, omit_defaults=True, gc=False
     norm: NonNegativeFloat
     scalars: TaskScalars
     affinity: Affinity | None
-    integer_changes: IntegerChanges | None
     # None: every head has the weight of the trunk in the sum.
     member_sample_counts: MemberSampleCounts | None = None
 

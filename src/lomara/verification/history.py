@@ -129,7 +129,7 @@ class VersionPublished(Line, tag="version", omit_defaults=True):
     sketch: list[float] | None = None  # The linear digest of this model minus the previous one.
     mismatch: str | None = None  # How the model differs from what the manifest's leases sent.
     quality: float | None = None  # On held-out data.
-    outliers: list[str] = []  # The leases whose weight the manifest marks as reduced.
+    outliers: list[str] = []  # Only in histories of earlier releases, which reduced these weights.
     max_commit_time: float | None = None  # An upper bound, if commit_time is only a lower one.
 
 
@@ -166,7 +166,6 @@ class Pending(Line, tag="pending", omit_defaults=True):
     task: str
     leases: list[str]
     is_cancelled: bool = False  # The drain cancelled the task and waited for its last round.
-    outliers: list[str] = []  # Those of `leases` that do not count toward min_updates.
 
 
 Event = (

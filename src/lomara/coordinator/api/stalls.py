@@ -6,6 +6,7 @@ from lomara.core.rounds import list_sum_ids
 from lomara.core.state import ClusterState, Job, Task
 from lomara.leadership.explanations import describe_incomplete_family
 from lomara.protocol.api import ShareStatus
+from lomara.protocol.limits import describe_excess
 
 # Real seconds after which a round's aggregation counts as stalled.
 MAX_AGGREGATION_SECONDS = 60.0
@@ -53,6 +54,23 @@ def _describe_evaluation_stall(
     return ""
 
 
+def _describe_needed_rejections(job: Job, required_count: int, eligible_box_count: int) -> str:
+    """Return an empty string unless the open round needs a box that exceeds the limit on norms."""
+    names = [
+        name
+        for name, rejection in job.norm_rejections.items()
+        if not rejection.is_admitted and name not in job.open_round.boxes
+    ]
+    if eligible_box_count - len(names) >= required_count:
+        return ""
+    excess = job.norm_rejections[names[-1]].excess
+    return (
+        f"a version needs {required_count} of the {eligible_box_count} boxes that can run it, and "
+        f"the updates of {len(names)} were rejected, such as that of box {names[-1]}: "
+        f"{describe_excess(excess.norm, excess.limit, excess.key)}"
+    )
+
+
 def describe_stall(
     state: ClusterState, task: Task, share: ShareStatus, aggregation_failure: str = ""
 ) -> str:
@@ -84,15 +102,10 @@ def describe_stall(
         return ""
     if share.eligible_box_count < required_count:
         return f"a version needs {required_count} boxes, and {share.eligible_box_count} can run it"
+    if cause := _describe_needed_rejections(job, required_count, share.eligible_box_count):
+        return cause
     if share.failure_streak:
         return _describe_failures(share)
-    if not job.leases and current.box_count < required_count <= len(current.boxes):
-        return (
-            f"the round has {current.box_count} of the {required_count} boxes that it needs, and "
-            f"{len(current.outlier_boxes)} with outliers, such as {min(current.outlier_boxes)}; "
-            "add a box or lower min_updates, or if the outliers are correct, set max_update_norm "
-            "and max_sample_count"
-        )
     # A round's own clock restarts when it is aborted, and a lease may last for several rounds.
     idle_seconds = state.time - max(task.versions[-1].publish_time, job.demand_time)
     if idle_seconds > (spec.max_staleness + 2) * spec.round_seconds:

@@ -15,6 +15,7 @@ from lomara.core.changes import count_earlier_evaluations, ends_evaluation_early
 from lomara.core.commands import ChangeTask, SetWeight, SplitJob, TaskAction, UpdateTask
 from lomara.core.demand import get_open_version, is_waiting_for_members
 from lomara.core.families import find_affinity, find_rejoinable_job
+from lomara.core.limits import find_dominant_box
 from lomara.core.members import count_member_boxes
 from lomara.core.retention import find_best_version
 from lomara.core.rounds import count_open_updates
@@ -24,7 +25,7 @@ from lomara.core.spec_limits import (
     check_settings_size,
     measure_job_settings,
 )
-from lomara.core.state import Job, ManifestEntry, Task
+from lomara.core.state import ClusterState, Job, ManifestEntry, Task
 from lomara.leadership.obstacles import check_feasibility, find_merged_obstacle
 from lomara.protocol import api
 from lomara.protocol.error_advice import list_error_advice
@@ -33,7 +34,6 @@ from lomara.protocol.patches import apply_change
 from lomara.protocol.spec_encoding import convert_to_table
 from lomara.protocol.tasks import STANDARD_SCALARS, OptimizerSpec, TaskSpec
 from lomara.protocol.validation import convert_table
-from lomara.protocol.values import parse_lease_id
 
 # A key appended to a task file lands in [config]. Trainers commonly have the excluded settings.
 _DISTINCTIVE_TASK_KEYS = frozenset(TaskSpec.__struct_fields__) - {
@@ -110,6 +110,19 @@ def _describe_privacy(task: Task) -> api.PrivacyStatus | None:
     return api.PrivacyStatus(epsilon, budget.noise_multiplier, budget.last_version)
 
 
+def _list_rejected_boxes(job: Job) -> list[api.RejectedBox]:
+    return [
+        api.RejectedBox(name, x.site, x.time, x.excess.norm, x.excess.limit, x.excess.key)
+        for name, x in job.norm_rejections.items()
+    ]
+
+
+def _get_dominant_box(state: ClusterState, task: Task, job: Job) -> api.DominantBox | None:
+    if task.versions[-1].number > 0:
+        return task.dominant_box
+    return find_dominant_box(state, job.sealed_round or job.open_round, task.spec.name)
+
+
 def get_task(call: Call) -> api.TaskDetail:
     task = call.get_task()
     job = call.state.jobs[task.job]
@@ -124,7 +137,6 @@ def get_task(call: Call) -> api.TaskDetail:
             due_time=job.open_round.due_time,
             update_count=len(job.open_round.entries),
             box_count=count_member_boxes(job.open_round, task.spec.name),
-            outlier_box_count=len(job.open_round.outlier_boxes),
             merging=job.sealed_round is not None,
             abort_count=job.abort_count,
             min_box_count=max(job.spec.min_updates, job.open_round.min_box_count),
@@ -142,19 +154,16 @@ def get_task(call: Call) -> api.TaskDetail:
         best_version=best.number if (best := find_best_version(task)) else None,
         privacy=_describe_privacy(task),
         splits=task.splits,
+        rejected_boxes=_list_rejected_boxes(job),
+        dominant_box=_get_dominant_box(call.state, task, job),
     )
 
 
 def list_pending_leases(call: Call) -> api.PendingLeases:
     task = call.get_task()
     job = call.state.jobs[task.job]
-    current, leases = job.open_round, [entry.lease for entry in _get_pending_entries(job)]
-    outliers = [
-        entry.lease
-        for entry in current.entries
-        if parse_lease_id(entry.lease)[0] in current.outlier_boxes
-    ]
-    return api.PendingLeases(task.spec.name, task.versions[-1].number, leases, outliers)
+    leases = [entry.lease for entry in _get_pending_entries(job)]
+    return api.PendingLeases(task.spec.name, task.versions[-1].number, leases)
 
 
 def _find_previous_spec(call: Call, task: Task, from_version: int | None) -> TaskSpec:

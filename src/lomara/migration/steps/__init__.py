@@ -12,13 +12,16 @@ from msgspec import Struct
 from lomara.core.state import ClusterState
 from lomara.migration.frozen.core import state as frozen
 from lomara.migration.frozen.core.context import Context as FrozenContext
+from lomara.migration.steps import update_limits
 
 # Each changes the state of format 3, and may use that format's rules.
-PREPARATIONS: list[Callable[[FrozenContext], None]] = []
+PREPARATIONS: list[Callable[[FrozenContext], None]] = [update_limits.settle_held_sums]
 
 # By live struct and field: computes the value from the frozen struct. For a field that was renamed,
 # has another type or has no default.
 DERIVED_FIELDS: dict[tuple[type[Struct], str], Callable[[Any], object]] = {}
 
 # Each changes the converted state, and may read the prepared state of format 3.
-COMPLETIONS: list[Callable[[frozen.ClusterState, ClusterState], None]] = []
+COMPLETIONS: list[Callable[[frozen.ClusterState, ClusterState], None]] = [
+    update_limits.start_norm_samples
+]

@@ -227,8 +227,4 @@ class WorkloadDriver:
             if self.observer.close_task(name, pending.latest_version):
                 break
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
-        self._record(
-            history.Pending(
-                clock.get_time(), name, pending.leases, is_cancelled=True, outliers=pending.outliers
-            )
-        )
+        self._record(history.Pending(clock.get_time(), name, pending.leases, is_cancelled=True))

@@ -106,7 +106,6 @@ class VersionObserver:
             updates = manifest.updates
             line.leases = [update.lease for update in updates]
             line.weights = [update.weight for update in updates]
-            line.outliers = [update.lease for update in updates if update.is_outlier]
             model = self._client.pull_model(task, number).content
         except LomaraError as error:
             detail = self._client.get_task(task)

@@ -1,0 +1,58 @@
+"""The limit on an update's norm. A lease's ticket carries it, so any worker can apply it."""
+
+import math
+from typing import Literal
+
+from lomara.protocol.values import Record
+
+# With weights of at most 1e15, a float32 sum of 1e8 updates of this norm is still finite.
+MAX_UPDATE_NORM = 1e15
+DEFAULT_MAX_NORM_RATIO = 400.0
+# A box with more samples takes more local steps. A false count gains no more than this factor.
+MAX_SAMPLE_ALLOWANCE = 50.0
+
+LimitKey = Literal["max_update_norm", "max_norm_ratio"]
+
+
+class NormExcess(Record):
+    """An update that was rejected because its norm exceeds its limit."""
+
+    norm: float | None  # None from a site with min_sum_size.
+    sample_count: int
+    limit: float
+    key: LimitKey  # The task key that sets `limit`.
+
+
+class UpdateLimits(Record):
+    max_update_norm: float = MAX_UPDATE_NORM  # Or a private task's clip_norm.
+    # max_norm_ratio times the job's median norm. Infinite if only max_update_norm applies.
+    relative_limit: float = math.inf
+    min_limit: float = 0.0  # The floor under relative_limit, from the model's norm.
+    median_sample_count: int = 0  # 0: unknown, so no box has an allowance.
+    max_norm_ratio: float = DEFAULT_MAX_NORM_RATIO
+
+    def compute_norm_limit(self, sample_count: int) -> float:
+        """Return the largest norm with which an update of sample_count samples is accepted."""
+        allowance = compute_sample_allowance(sample_count, self.median_sample_count or sample_count)
+        return min(self.max_update_norm, max(self.relative_limit * allowance, self.min_limit))
+
+    def create_excess(self, norm: float, sample_count: int) -> NormExcess:
+        limit = self.compute_norm_limit(sample_count)
+        key: LimitKey = "max_update_norm" if limit == self.max_update_norm else "max_norm_ratio"
+        return NormExcess(norm, sample_count, limit, key)
+
+
+def compute_sample_allowance(sample_count: int, reference_count: int) -> float:
+    return min(max(sample_count / reference_count, 1.0), MAX_SAMPLE_ALLOWANCE)
+
+
+def describe_excess(norm: float | None, limit: float, key: LimitKey) -> str:
+    subject = (
+        f"the update's norm {norm:.6g}" if norm else "the update's norm, which its site withholds,"
+    )
+    if key == "max_update_norm":
+        return f"{subject} exceeds max_update_norm={limit:.6g}"
+    return (
+        f"{subject} exceeds the limit {limit:.6g}; if the update is correct, raise max_norm_ratio "
+        "or set max_update_norm"
+    )
