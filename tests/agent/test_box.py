@@ -85,12 +85,19 @@ async def expect_release(
     assert (release.lease, release.outcome, release.error_type) == (lease, outcome, error_type)
 
 
-async def test_lease_sends_only_declared_finite_scalars(worker, host):
+async def test_evaluation_has_only_declared_finite_scalars(worker, host):
     await worker.send_grant("box:1", evaluate=True)
+    (await host.wait_for_work()).may_finish.set()
+
+    assert (await worker.receive_message(Evaluation)).scalars == {"task": {"loss": 0.5}}
+    await expect_release(worker, "box:1", "evaluated")
+
+
+async def test_lease_sends_only_declared_finite_scalars(worker, host):
+    await worker.send_grant("box:1")
     work = await host.wait_for_work()
     work.may_finish.set()
 
-    assert (await worker.receive_message(Evaluation)).scalars == {"task": {"loss": 0.5}}
     await expect_release(worker, "box:1", "uploaded")
     request, body = worker.uploads["box:1"]
     assert (body, request.sample_count) == (worker.model, 7)

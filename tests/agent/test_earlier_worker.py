@@ -4,13 +4,12 @@ import numpy as np
 from agent.test_failures import install_trainer
 from support.sites import run_site
 
-from lomara.protocol.box import Evaluation, Release
+from lomara.protocol.box import Release
 from lomara.protocol.tasks import Member
 from lomara.protocol.tensors import serialize_tensors
 
 TRAINER = """
     def train(model, context): return TrainResult(model, context.config["count"])
-    def evaluate(model, context): return EvaluationResult(context.config["count"], {"loss": 1})
 """
 
 
@@ -23,9 +22,7 @@ async def test_member_sample_counts_are_omitted_unless_the_welcome_accepts_them(
             base_versions=[0, 0],
             configs=[{"count": 5}, {"count": 9}],
             member_scalars=dict.fromkeys("xy", ("loss",)),
-            evaluate=True,
         )
-        assert (await worker.receive_message(Evaluation)).sample_count == 9
         assert (await worker.receive_message(Release)).outcome == "uploaded"
 
     assert b"member_sample_counts" not in worker.received_bytes

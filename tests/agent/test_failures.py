@@ -5,7 +5,6 @@ import os
 import signal
 import textwrap
 from pathlib import Path
-from unittest import mock
 
 import numpy as np
 import pytest
@@ -13,7 +12,6 @@ from support.policies import write_policy
 from support.scripted_worker import wait_until
 from support.sites import get_delta, has_exited, run_lease, run_site
 
-from lomara.agent.lease import Lease
 from lomara.protocol.box import Evaluation, Release, Revoke
 from lomara.protocol.tasks import Member
 from lomara.protocol.tensors import serialize_tensors
@@ -49,82 +47,18 @@ def install_trainer(directory: Path, source: str = "", **keys: object) -> Path:
         ("os._exit(1)", "trainer_exited"),
         ("return {'loss': 1}", "TypeError"),
         ("return EvaluationResult(-1, {})", "invalid_result"),
-        ("return EvaluationResult(0, {})", "no_samples"),
+        ("return EvaluationResult(0, {})", "evaluate.no_samples"),
+        ("return None", "no_evaluation"),
     ],
 )
 async def test_failure_in_evaluate_keeps_the_training(worker, tmp_path, statement, expected_type):
     path = install_trainer(tmp_path, f"def evaluate(model, context): {statement}")
     async with run_site(worker, path):
         release = await run_lease(worker, "box:1", evaluate=True)
+        await run_lease(worker, "box:2")
 
-    assert (release.outcome, release.error_type) == ("uploaded", f"evaluate.{expected_type}")
-    assert get_delta(worker, "box:1")["weight"][0] == 1
-
-
-@pytest.mark.slow
-async def test_hung_evaluation_keeps_the_training(worker, tmp_path):
-    path = install_trainer(tmp_path, "def evaluate(model, context): time.sleep(600)")
-    async with run_site(worker, path):
-        times = {"timeout_seconds": 30.0, "train_seconds": 25.0}
-        release = await run_lease(worker, "box:1", evaluate=True, **times)
-
-    assert (release.outcome, release.error_type) == ("uploaded", "evaluate.timeout")
-    assert get_delta(worker, "box:1")["weight"][0] == 1
-
-
-@pytest.mark.parametrize(
-    ("statement", "expected_outcome"),
-    [("raise ValueError", "failed"), ("os._exit(1)", "failed"), ("time.sleep(600)", "expired")],
-)
-async def test_failed_training_keeps_the_evaluation(
-    worker, tmp_path, monkeypatch, statement, expected_outcome
-):
-    source = f"""
-        def evaluate(model, context): return EvaluationResult(3, {{"loss": 0.5}})
-        def train(model, context):
-            Path("training").touch()
-            {statement}
-    """
-    schedule_expiry = mock.create_autospec(Lease._schedule_expiry)
-    monkeypatch.setattr(Lease, "_schedule_expiry", schedule_expiry)
-    async with run_site(worker, install_trainer(tmp_path, source)):
-        await worker.send_grant("box:1", evaluate=True)
-        await wait_until((tmp_path / "code/training").exists)
-        if expected_outcome == "expired":
-            schedule_expiry.call_args.args[0].stop("expired")
-        await wait_until(lambda: f'"{expected_outcome}"'.encode() in worker.received_bytes)
-
-        assert b'"loss":0.5' in worker.received_bytes
-        assert (await worker.receive_message(Evaluation)).sample_count == 3
-        assert (await worker.receive_message(Release)).outcome == expected_outcome
-
-
-@pytest.mark.parametrize(
-    ("borrow_uplink", "is_uplink_fixed", "is_upload_short"),
-    [(True, False, True), (True, True, False), (False, False, False)],
-)
-async def test_evaluation_timeout_counts_borrowed_uplink(
-    worker, tmp_path, monkeypatch, borrow_uplink, is_uplink_fixed, is_upload_short
-):
-    compute_timeout = mock.Mock(return_value=600.0)
-    monkeypatch.setattr("lomara.agent.site.work.compute_evaluation_timeout", compute_timeout)
-    capacity = {"slot_count": 2, "compute_units": 2, "uplink_mbps": 900, "downlink_mbps": 900}
-    path = install_trainer(tmp_path, capacity=capacity | {"borrow_uplink": borrow_uplink})
-    fields = {"uplink_mbps": 1e-8, "timeout_seconds": 1e6, "is_uplink_fixed": is_uplink_fixed}
-    async with run_site(worker, path):
-        await worker.send_grant("box:1", evaluate=True, **fields)
-        await wait_until(lambda: compute_timeout.called)
-
-    _, required_seconds = compute_timeout.call_args.args
-    assert (required_seconds < 1000) == is_upload_short
-
-
-async def test_evaluation_lease_without_samples_fails(worker, tmp_path):
-    path = install_trainer(tmp_path, "def evaluate(model, context): return EvaluationResult(0, {})")
-    async with run_site(worker, path):
-        release = await run_lease(worker, "box:1", train=False, evaluate=True)
-
-    assert (release.outcome, release.error_type) == ("failed", "evaluate.no_samples")
+    assert (release.outcome, release.error_type) == ("failed", expected_type)
+    assert get_delta(worker, "box:2")["weight"][0] == 1
 
 
 @pytest.mark.parametrize("value", ["inf", "-inf", "nan", "1e31"])
@@ -140,9 +74,10 @@ async def test_non_finite_scalar_is_sent_as_its_marker(worker, tmp_path, value):
         assert (await worker.receive_message(Evaluation)).scalars == expected
         await worker.receive_message(Release)
         await run_lease(worker, "box:2", scalars=("loss", "accuracy", "not_finite.loss"))
+        await run_lease(worker, "box:3")
 
     # A worker rejects an update with a scalar that its grant omits.
-    assert worker.uploads["box:1"][0].scalars == {"task": {"accuracy": 0.5}}
+    assert worker.uploads["box:3"][0].scalars == {"task": {"accuracy": 0.5}}
     assert worker.uploads["box:2"][0].scalars == expected
 
 
@@ -154,16 +89,10 @@ async def test_lease_after_a_hung_evaluation_trains(worker, tmp_path):
         await worker.send_message(Revoke("box:1"))
         await worker.receive_message(Release)
 
-        assert (await run_lease(worker, "box:2", evaluate=True)).outcome == "uploaded"
+        assert (await run_lease(worker, "box:2")).outcome == "uploaded"
 
 
-_SAME_CONFIG = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="7.360: a Revoke does not state its cause"
-)
-
-
-@pytest.mark.parametrize("config", [{"step": 2}, pytest.param({}, marks=_SAME_CONFIG)])
-async def test_lease_after_a_change_of_the_task_evaluates(worker, tmp_path, config):
+async def test_lease_after_a_revoked_evaluation_evaluates(worker, tmp_path):
     source = """
     def evaluate(model, context):
         if not Path("started").exists():
@@ -176,8 +105,8 @@ async def test_lease_after_a_change_of_the_task_evaluates(worker, tmp_path, conf
         await wait_until((tmp_path / "code/started").exists)
         await worker.send_message(Revoke("box:1"))
         await worker.receive_message(Release)
-        await worker.send_grant("box:2", evaluate=True, configs=[config])
-        await wait_until(lambda: b'"outcome":"uploaded"' in worker.received_bytes)
+        await worker.send_grant("box:2", evaluate=True)
+        await wait_until(lambda: b'"outcome":"evaluated"' in worker.received_bytes)
 
     assert b'"loss":0.5' in worker.received_bytes
 

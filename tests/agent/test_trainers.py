@@ -39,12 +39,14 @@ def state_path(tmp_path: Path) -> Path:
 @pytest.mark.slow
 async def test_update_keeps_dtypes_and_is_logged(worker, tmp_path, state_path):
     async with run_site(worker, write_policy(tmp_path, scalars=["loss"])):
-        await worker.send_grant("box:1", evaluate=True)
+        await worker.send_grant("box:2", evaluate=True)
         evaluation = await worker.receive_message(Evaluation)
+        await worker.receive_message(Release)
+        await worker.send_grant("box:1")
         release = await worker.receive_message(Release)
         await wait_until(lambda: not any((state_path / "leases").iterdir()))
 
-    assert evaluation == Evaluation("box:1", 4, {"task": {"loss": 0.0}})
+    assert evaluation == Evaluation("box:2", 4, {"task": {"loss": 0.0}})
     assert release == Release("box:1", "uploaded")  # The policy allows no timings.
     request, _ = worker.uploads["box:1"]
     assert request.scalars == {"task": {"loss": 0.25}}
@@ -53,7 +55,7 @@ async def test_update_keeps_dtypes_and_is_logged(worker, tmp_path, state_path):
         assert (delta == 1).all()
     entries = [json.loads(line) for line in (state_path / "egress.jsonl").read_text().splitlines()]
     kinds = [entry.get("content", {}).get("type", entry["message"]) for entry in entries]
-    assert kinds == ["hello", "evaluation", "update", "release"]
+    assert kinds == ["hello", "evaluation", "release", "update", "release"]
     assert entries[2]["digest"] == request.digest
 
 

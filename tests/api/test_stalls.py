@@ -2,6 +2,7 @@
 
 import pytest
 from core.test_state_machine import FAMILY, Scenario
+from support.evaluations import grant_evaluation, send_release
 
 from lomara.coordinator.api.stalls import describe_stall
 from lomara.core.commands import ChangeTask
@@ -85,3 +86,12 @@ def test_late_member_waits_only_for_a_size_that_its_family_has_not_reached(merge
 
     expected = "" if merge_size == 3 else "its merge family has 1 of merge_size=4 tasks"
     assert get_stall(scenario) == expected
+
+
+def test_task_that_only_evaluates_names_a_failing_box():
+    scenario = Scenario()
+    scenario.submit(max_versions=0, evaluation_box_count=3)
+    for _ in range(3):
+        send_release(scenario, grant_evaluation(scenario, "b"), "failed", "KeyError")
+        scenario.advance(10)
+    assert "such as b with evaluate.KeyError" in get_stall(scenario)

@@ -22,7 +22,7 @@ from lomara.core.metrics import compute_means
 from lomara.core.splits import plan_member_split
 from lomara.leadership.controller import Controller
 from lomara.protocol import api, link
-from lomara.protocol.box import Evaluation, Receipt, Release
+from lomara.protocol.box import Receipt, Release
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.tensors import encode_update, parse_layout, serialize_tensors, view_tensors
 
@@ -337,16 +337,15 @@ def test_variance_of_one_head_is_no_rule_for_another():
 
 
 def test_member_publishes_only_the_scalars_that_it_declares():
-    scenario = create_family(x={"scalars": ("prevalence",), "evaluation_box_count": 1})
+    scenario = create_family(x={"scalars": ("prevalence",)})
     lease = scenario.grant("a", "x")
     scalars = {name: {"loss": 1.0, "prevalence": 0.5} for name in "xy"}
-    scenario.report(link.BoxSent(Evaluation(lease, 10, scalars)))
     upload_update(scenario, lease, scalars=scalars)
     scenario.publish("x")
 
     for name, expected in (("x", scalars["x"]), ("y", {"loss": 1.0})):
-        initial, trained = scenario.state.tasks[name].versions
-        assert compute_means(initial.evaluation) == compute_means(trained.metrics) == expected
+        trained = scenario.state.tasks[name].versions[1]
+        assert compute_means(trained.metrics) == expected
 
 
 @pytest.mark.parametrize("others", ["y", "yz"])

@@ -1,8 +1,8 @@
 """The metrics of a site with min_sum_size, of which only some boxes set min_boxes."""
 
 import pytest
-from core.test_min_sum_size import Site
 from core.test_raised_min_boxes import declare_min_boxes
+from support.evaluations import Site
 
 from lomara.core.metrics import compute_means
 from lomara.protocol import link
@@ -13,8 +13,8 @@ def test_report_count_covers_every_box_in_the_site_mean(min_boxes):
     site = Site(2, "abc")
     declare_min_boxes(site, "a", min_boxes)
     site.submit(min_updates=3, evaluation_box_count=3)
-    for lease, loss in zip(list(map(site.grant, "abc")), (10, 1, 1), strict=True):
-        site.evaluate(lease, loss)
+    for box, loss in zip("abc", (10, 1, 1), strict=True):
+        site.hold_evaluation(box, loss)
     site.deliver_orders()
 
     version = site.task.versions[0]

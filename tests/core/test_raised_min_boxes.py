@@ -1,9 +1,9 @@
 """A box raises min_boxes while its uploaded update has no receipt."""
 
 import pytest
-from core.test_min_sum_size import Site
 from core.test_state_machine import FAMILY, Scenario
 from msgspec.structs import replace
+from support.evaluations import Site
 
 from lomara.core.commands import ChangeTask
 from lomara.core.leases import find_lease, get_answer

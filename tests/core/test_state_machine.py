@@ -14,7 +14,7 @@ from lomara.leadership.credits import CreditLedger
 from lomara.leadership.formats import decode_snapshot, encode_snapshot
 from lomara.leadership.grants import GrantWriter
 from lomara.protocol import link
-from lomara.protocol.box import Evaluation, Receipt, Release, Resolve
+from lomara.protocol.box import Receipt, Release, Resolve
 from lomara.protocol.errors import LomaraError
 
 
@@ -215,19 +215,6 @@ def test_retention_and_deletion_free_every_blob(scenario):
     assert len(scenario.state.blobs) == 4  # Two models and two manifests.
     scenario.apply(commands.ChangeTask("task", "delete"))
     assert scenario.state.blobs == {}
-
-
-def test_final_version_is_evaluated(scenario):
-    scenario.submit(max_versions=1, evaluation_box_count=1)
-    scenario.upload(scenario.grant("a"))
-    scenario.publish()
-    lease = scenario.grant("b")
-    scalars = {"task": {"loss": 0.5, "undeclared": 1.0}}
-    scenario.report(link.BoxSent(Evaluation(lease, 4, scalars)))
-    scenario.report(link.BoxSent(Release(lease, "evaluated")))
-    evaluation = scenario.state.tasks["task"].versions[-1].evaluation
-    assert {name: mean.total / mean.weight for name, mean in evaluation.items()} == {"loss": 0.5}
-    assert scenario.get_job().demand == "none"
 
 
 def test_split_gives_each_member_every_merged_update_once(scenario):

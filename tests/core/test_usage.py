@@ -5,6 +5,7 @@ from datetime import UTC, datetime
 import pytest
 from core.test_state_machine import FAMILY, Scenario
 from msgspec.structs import astuple
+from support.evaluations import run_evaluation_lease
 
 from lomara.coordinator.hours import list_clock_commands
 from lomara.core import commands
@@ -14,7 +15,7 @@ from lomara.core.state import RoundSummary
 from lomara.grouping.decision import decide_split, explain_split
 from lomara.leadership.formats import decode_snapshot, encode_snapshot
 from lomara.protocol import link
-from lomara.protocol.box import Capacity, Evaluation, Hello, PrivacyRules, Release
+from lomara.protocol.box import Capacity, Hello, PrivacyRules, Release
 
 START_TIME = datetime(2026, 12, 31, 23, 58, tzinfo=UTC).timestamp()
 
@@ -150,9 +151,10 @@ def test_site_means_omit_a_site_that_requires_several_boxes(scenario):
     scenario.submit(min_updates=2, evaluation_box_count=4, retain_versions=1)
     join_box(scenario, "c", "north")
     join_box(scenario, "d", "strict", privacy=PrivacyRules(min_boxes=2))
+    scenario.advance(1)
     for box, weight, loss in (("a", 1, 1.0), ("b", 3, 2.0), ("c", 1, 5.0), ("d", 1, 9.0)):
+        run_evaluation_lease(scenario, box, loss, weight)
         lease, scalars = scenario.grant(box), {"task": {"loss": loss, "undeclared": 1.0}}
-        scenario.report(link.BoxSent(Evaluation(lease, weight, scalars)))
         update = link.Update(lease, weight, weight, 1.0, scalars)
         scenario.report(link.SumStored(scenario.create_blob(), [update]))
     task, expected = scenario.state.tasks["task"], {"site": {"loss": 1.75}, "north": {"loss": 5.0}}

@@ -125,7 +125,7 @@ class Box:
         while not self.running[lease_id].uplink_mbps:
             await asyncio.sleep(0.2)
         del self.running[lease_id]
-        if order.evaluate:
+        if not order.train:
             scalars = {member.task: {"loss": 1.0} for member in terms.members}
             self.send(Evaluation(lease_id, 5, scalars))
         if not order.train or generator.random() < 0.05:

@@ -48,6 +48,7 @@ def _validate_jobs(state: ClusterState) -> None:
         versions = [version for version in task.versions if version.number >= first_number]
         assert all(version.update_count >= task.spec.min_updates for version in versions)
         assert task.versions[-1].model_id is not None
+        assert all(task.find_version(number).model_id for number in task.open_evaluations)
     for job in state.jobs.values():
         assert job.demand == compute_demand(state, job)
         assert len({state.tasks[name].versions[-1].number for name in job.tasks}) == 1
@@ -55,11 +56,12 @@ def _validate_jobs(state: ClusterState) -> None:
         for name in job.tasks:
             assert state.tasks[name].job == job.name
             assert state.tasks[name].running_count == sum(lease.running for lease in leases)
-            for version in state.tasks[name].versions:
-                expected = {
-                    x.box for x in leases if x.evaluate and x.base_versions[0] == version.number
-                }
-                assert version.evaluating_boxes == expected
+        for box, items in job.pending_evaluations.items():
+            keys = [item.key for item in items]
+            assert 0 < len(keys) == len(set(keys))
+            for name, number in keys:
+                assert name in job.tasks
+                assert box not in state.tasks[name].open_evaluations[number].held
         # A restore joins such a task's two rounds, and each staleness refers to its former round.
         task = state.tasks[job.tasks[0]]
         is_spent = task.info.privacy and task.info.privacy.last_version == task.versions[-1].number

@@ -159,11 +159,12 @@ async def test_evaluations_that_reach_different_workers_share_one_mean(
 ):
     start_gateway("score", min_sum_size=3, worker_count=2)
     submit_task(client, "score", max_versions=0, evaluation_box_count=3)
-    for index, loss in enumerate((1, 2, 6)):
-        box = await create_box("score", index)
+    boxes = [await create_box("score", index) for index in range(3)]
+    for index, box in enumerate(boxes):
         while len(addresses := box.connector.gateways.get("score").control_addresses) < 2:
             await box.connector.refresh_control_addresses()
         await box.connect(sorted(addresses)[index % 2])
+    for box, loss in zip(boxes, (1, 2, 6), strict=True):
         await box.start_lease()
         box.send(Evaluation(box.grant.lease, 10, {"score": {"loss": loss}}))
         box.send(Release(box.grant.lease, "evaluated"))

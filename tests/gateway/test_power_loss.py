@@ -157,9 +157,9 @@ async def test_partial_upload_resumes_after_a_restart(client, start_gateway, cre
 def test_files_of_a_removed_worker_are_moved_durably(tmp_path, monkeypatch):
     directory, listings = GatewayDirectory(tmp_path), []
     (source := directory.get_held_directory(1)).mkdir(parents=True)
-    (source / "pool.evaluations").touch()
+    (source / "sum.members").touch()
     monkeypatch.setattr(os, "fsync", lambda descriptor: listings.append(os.listdir(descriptor)))
 
     _reassign_held_updates(directory, 1)
 
-    assert listings == [["pool.evaluations"], []]  # The destination, and then the source.
+    assert listings == [["sum.members"], []]  # The destination, and then the source.

@@ -8,17 +8,13 @@ from unittest import mock
 import pytest
 
 from lomara.aggregator.sums import SumWriter
-from lomara.gateway.evaluations import HeldEvaluations
 from lomara.gateway.flush import GatewayFlushRule, compute_send_time
 from lomara.gateway.policy import GatewayPolicy, load_gateway_policy
 from lomara.gateway.privacy import SumGroups, omit_rare_heads, pool_updates
 from lomara.gateway.sums import GatewaySumWriter
-from lomara.protocol.box import Evaluation
 from lomara.protocol.clock import REAL_TIME_CLOCK
 from lomara.protocol.errors import LomaraError
-from lomara.protocol.gateways import get_pool_id
 from lomara.protocol.link import (
-    DueEvaluations,
     MemberWeight,
     RoundDeadline,
     Update,
@@ -125,21 +121,6 @@ def test_pooled_members_keep_the_totals_and_hide_each_box():
 
     assert [(item.lease, item.weight) for item in pooled] == [("a:1", 10), ("b:1", 30)]
     assert [(item.norm, item.scalars) for item in pooled] == [(2.5, {"task": {"loss": 5.0}})] * 2
-
-
-def test_evaluation_leaves_only_as_a_mean_of_distinct_boxes():
-    reports = []
-    held, pool_id = HeldEvaluations(2, reports.append), get_pool_id("site", "task", 0, "a:1")
-    held.set_due_evaluations([DueEvaluations(pool_id, "site", ["a", "b"], [])])
-    terms = {"site": "site", "job": "task", "tasks": ("task",), "scalars": (), "base_version": 0}
-    terms |= {"task_ids": ("",), "max_sample_counts": (100,)}
-    for lease, count, loss in (("a:1", 9, 9), ("a:2", 10, 1), ("b:1", 30, 5), ("b:2", 30, 5)):
-        ticket = SimpleNamespace(lease=lease, **terms)
-        held.add_evaluation(ticket, Evaluation(lease, count, {"task": {"loss": loss}}))
-
-    mean = {"task": {"loss": 4.0}}
-    expected = [Evaluation("a:2", 10, mean), Evaluation("b:1", 30, mean)]
-    assert [report.evaluations for report in reports] == [expected]
 
 
 def test_value_leaves_if_min_sum_size_members_have_it():

@@ -204,7 +204,7 @@ class CommandSequence:
     def upload_updates(self):
         for lease in self.sample_leases(4):
             reports, scalars = [], self.create_scalars(lease)
-            if lease.evaluate:
+            if not lease.train:
                 reports.append(link.BoxSent(Evaluation(lease.id, 5, scalars)))
             if self.draw_bool(0.9):
                 outcome = "uploaded" if lease.train else "evaluated"

@@ -3,8 +3,8 @@
 from types import SimpleNamespace
 
 import pytest
-from core.test_min_sum_size import Site
 from leadership.test_routing import Fleet
+from support.evaluations import Site
 
 from lomara.core.commands import MoveLease
 from lomara.core.state import Worker

@@ -4,7 +4,6 @@ import math
 
 import pytest
 from core.test_state_machine import FAMILY, WORKER, Scenario
-from msgspec.structs import replace
 
 from lomara.core import commands
 from lomara.core.commands import ChangeSlices
@@ -108,27 +107,6 @@ def test_returning_box_is_sent_its_slices(scenario):
 
     orders = GrantWriter(scenario.state).create_orders([], scenario.context.resliced_boxes)
     assert list(orders) == [(WORKER, link.SendSlices({8: {"d:1": 0.0}}))]
-
-
-@pytest.mark.parametrize(("min_sum_size", "expected_leases"), [(1, []), (2, ["d:1"])])
-def test_gateway_that_pools_evaluations_receives_the_ticket_of_a_suspended_lease(
-    min_sum_size, expected_leases
-):
-    scenario = Scenario()
-    join_box(scenario)
-    scenario.submit(evaluation_box_count=2)
-    scenario.apply(ChangeSlices("d", {scenario.grant("d"): 0.0}))
-    worker, capacity = scenario.state.workers[WORKER], scenario.state.boxes["d"].capacity
-    worker.info = replace(worker.info, min_sum_size=min_sum_size)
-    controller = Controller(scenario.state)
-
-    report = link.BoxJoined(8, Hello(1, "d", "site", capacity, ["d:1"], []))
-    controller.receive(WORKER, "session", link.ReportFrame(100, [report], None))
-
-    grants = [x for x in controller.take_output()[1][WORKER] if isinstance(x, link.GrantLeases)]
-    leases = [lease for grant in grants for lease in grant.leases]
-    assert [lease.lease for lease in leases] == expected_leases
-    assert all(lease.slices == {"d:1": 0.0} for lease in leases)  # It stays suspended.
 
 
 def test_box_that_withdraws_its_room_loses_its_suspended_lease(scenario):

@@ -1,74 +1,20 @@
 """The scheduling of leases that only evaluate."""
 
-from collections import Counter
-
 import pytest
-from core.test_changes import change_task
-from core.test_state_machine import WORKER, Scenario
+from support.scenario import FAMILY
+from support.scheduled_scenario import ScheduledScenario
 
 from lomara.core.commands import UpdateTask
-from lomara.leadership.controller import Controller
-from lomara.protocol import link
-from lomara.protocol.box import Capacity, Evaluation, Hello, Release
-
-
-class ScheduledScenario(Scenario):
-    """A leader grants the leases. Training takes `train_seconds`."""
-
-    evaluation_seconds = 100  # The duration of a lease without training.
-
-    def __init__(self, compute_units):
-        self.controller, self.run_seconds = None, Counter()
-        self.compute_units = dict(zip("abc", compute_units, strict=True))
-        super().__init__()
-
-    def apply(self, command):
-        self.controller = self.controller or Controller(self.state)
-        self.controller.apply(command)
-        return self.controller.take_output()[1].get(WORKER, [])
-
-    def join(self, box):
-        units = self.compute_units[box]
-        capacity = Capacity(2, units, 10.0, 50.0, ("data",), ("trainer",), max_suspended_leases=2)
-        self.report(link.BoxJoined(1, Hello(1, box, "site", capacity, [], [])))
-
-    def start_leader(self):
-        self.controller = Controller.load(self.controller.save())
-        self.state = self.controller.state
-        self.controller.start_epoch(self.state.epoch + 1, "node0")
-        self.controller.connect(link.LinkHello(self.state.workers[WORKER].info, "session", 0.0))
-
-    def list_leases(self):
-        return [lease for box in self.state.boxes.values() for lease in box.leases.values()]
-
-    def advance_lease(self, lease):
-        self.run_seconds[lease.id] += not lease.suspended
-        train_seconds = self.state.jobs[lease.job].spec.train_seconds
-        if not lease.running:
-            self.report(link.BoxSent(Release(lease.id, "revoked")))
-        elif lease.train and self.run_seconds[lease.id] >= train_seconds:
-            self.upload(lease.id)
-        elif self.run_seconds[lease.id] >= self.evaluation_seconds:
-            self.report(link.BoxSent(Evaluation(lease.id, 10, {"task": {"loss": 1.0}})))
-            self.report(link.BoxSent(Release(lease.id, "evaluated")))
-
-    def run_second(self):
-        self.advance(1)
-        for lease in self.list_leases():
-            self.advance_lease(lease)
-        for name in self.state.tasks:
-            if self.get_job(name).sealed_round:
-                self.report(self.create_aggregation_report(name))
-        self.controller.receive(WORKER, "session", link.ReportFrame(0, []))
-        self.controller.plan()
 
 
 def start_final_evaluations(**settings):
     scenario = ScheduledScenario([4.0] * 3)
     scenario.start_leader()
     scenario.submit(max_versions=1, **settings)
-    for _ in range(70):
-        scenario.run_second()
+    scenario.evaluation_seconds = 1  # Of version 0.
+    scenario.run_for(30)
+    scenario.evaluation_seconds = 100
+    scenario.run_for(40)
     assert [lease.train for lease in scenario.list_leases()] == [False] * 3
     return scenario
 
@@ -91,9 +37,7 @@ def test_suspension_does_not_expire_an_evaluation_of_the_last_version(has_failov
     ("evaluation_seconds", "train_seconds"),
     [
         (100, 50),
-        pytest.param(
-            170, 140, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="7.352")
-        ),
+        (170, 140),
     ],
 )
 def test_last_version_is_evaluated_beside_long_leases(evaluation_seconds, train_seconds):
@@ -113,7 +57,7 @@ def test_task_that_only_evaluates_with_max_leases_reaches_boxes_that_it_does_not
     scenario = ScheduledScenario([4.0, 4.0, 8.0])
     scenario.start_leader()
     scenario.submit(max_versions=0, evaluation_box_count=3, compute_units=4.0, max_leases=1)
-    change_task(scenario, train_seconds=100)
+    scenario.apply(UpdateTask("task", {"train_seconds": 100}, None))
 
     for _ in range(400):
         scenario.run_second()
@@ -125,9 +69,7 @@ def test_task_that_only_evaluates_with_max_leases_reaches_boxes_that_it_does_not
     "evaluation_box_count",
     [
         3,
-        pytest.param(
-            4, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="7.348")
-        ),
+        4,
     ],
 )
 def test_evaluations_of_the_last_version_leave_another_task_its_share(evaluation_box_count):
@@ -141,3 +83,85 @@ def test_evaluations_of_the_last_version_leave_another_task_its_share(evaluation
 
     assert scenario.state.tasks["task"].versions[1].evaluation_count == 3
     assert run_seconds >= 0.9 * 600
+
+
+def start_task(evaluation_seconds, train_seconds=10, round_seconds=60, **settings):
+    scenario = ScheduledScenario([4.0] * 3)
+    scenario.evaluation_seconds = evaluation_seconds
+    scenario.start_leader()
+    scenario.submit(**{"evaluation_box_count": 3} | settings)
+    changes = {"train_seconds": train_seconds, "round_seconds": round_seconds}
+    scenario.apply(UpdateTask("task", changes, 1))
+    return scenario, scenario.state.tasks["task"]
+
+
+@pytest.mark.parametrize(
+    "settings",
+    [
+        {"min_updates": 3, "target_updates": 3, "max_staleness": 0},
+        {"min_updates": 3, "max_staleness": 0, "train_seconds": 50},
+        {"max_staleness": 0, "train_seconds": 50},
+        {"train_seconds": 25, "round_seconds": 10, "max_staleness": 5},
+        {"max_leases": 1, "round_seconds": 10},
+    ],
+    ids=str,
+)
+def test_boxes_that_always_train_evaluate_every_version(settings):
+    update_counts = []
+    for box_count in (0, 3):
+        scenario, task = start_task(1, evaluation_box_count=box_count, **settings)
+        scenario.run_for(600)
+        update_counts.append(task.acknowledged_count)
+
+    assert {version.evaluation_count for version in task.versions[:-3]} == {3}
+    assert update_counts[1] >= 0.7 * update_counts[0]
+    assert task.error_counts == {}
+
+
+def test_slow_panel_evaluates_a_sample_of_the_versions_and_still_trains():
+    scenario, task = start_task(
+        20, 2, 5, evaluation_box_count=2, retain_versions=1, max_staleness=5, max_versions=100
+    )
+    for _ in range(900):
+        scenario.run_second()
+        assert sum(bool(version.model_id) for version in task.versions) <= 10
+
+    complete = [version.number for version in task.versions if version.evaluation_count == 2]
+    assert (task.status, complete[-1]) == ("finished", 100)
+    assert len(complete) >= 25
+    assert min(scenario.update_counts.values()) >= 15 and len(scenario.update_counts) == 3
+
+
+def test_hanging_evaluation_leaves_most_of_the_time_to_training():
+    scenario, task = start_task(10**6, 2, 3, min_updates=3, max_staleness=0)
+    scenario.run_for(900)
+
+    assert task.versions[-1].number >= 0.75 * 900 / 3
+    assert list(task.error_counts) == ["evaluate.timeout"]
+
+
+def test_timeout_grows_until_a_slow_evaluation_finishes():
+    scenario, task = start_task(50, 1, 5, max_versions=0)
+    scenario.run_for(200)
+
+    assert task.status == "finished"
+
+
+def test_task_with_a_small_share_of_a_full_fleet_is_evaluated():
+    scenario, task = start_task(2)
+    for index in range(8):
+        scenario.submit(f"other{index}", tenant=f"tenant{index}", target_updates=1)
+    scenario.run_for(600)
+
+    assert len(task.versions) > 5
+    assert {version.evaluation_count for version in task.versions[:-2]} == {3}
+
+
+def test_every_member_of_a_merged_job_is_evaluated():
+    scenario, _ = start_task(1, max_versions=3, merge_size=2, **FAMILY)
+    scenario.submit("other", evaluation_box_count=2, max_versions=3, merge_size=2, **FAMILY)
+    scenario.compose("task")
+    scenario.run_for(200)
+
+    counts = [[x.evaluation_count for x in task.versions] for task in scenario.state.tasks.values()]
+    assert counts == [[3] * 4, [2] * 4]

@@ -3,8 +3,8 @@
 import pytest
 from core.test_changes import change_task, set_capacity
 from core.test_members import create_family, publish_first_version, upload_update
-from core.test_min_sum_size import Site
 from core.test_state_machine import Scenario
+from support.evaluations import Site
 
 from lomara.leadership.controller import Controller
 from lomara.protocol.box import PrivacyRules

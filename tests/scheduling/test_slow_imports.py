@@ -4,7 +4,7 @@ from collections import Counter
 from dataclasses import dataclass
 
 import pytest
-from scheduling.test_evaluation_leases import ScheduledScenario
+from support.scheduled_scenario import ScheduledScenario
 
 from lomara.core.commands import UpdateTask
 from lomara.protocol import link

@@ -22,9 +22,10 @@ class Scenario:
     def __init__(self):
         self.state = ClusterState(copy_count=2)
         self.context = Context(self.state, StateObserver())
+        self.session = "session"
         self.counter = itertools.count(1)
         info = link.WorkerInfo(WORKER, "node0", "", "", "", 10**9)
-        self.apply(commands.StartSession(info, "session"))
+        self.apply(commands.StartSession(info, self.session))
         for box in "abc":
             self.join(box)
 
@@ -35,7 +36,7 @@ class Scenario:
         return self.context.orders[WORKER]
 
     def report(self, report):
-        return self.apply(commands.ApplyReports(WORKER, "session", next(self.counter), [report]))
+        return self.apply(commands.ApplyReports(WORKER, self.session, next(self.counter), [report]))
 
     def advance(self, seconds):
         return self.apply(commands.AdvanceTime(self.state.time + seconds))

@@ -24,7 +24,6 @@ from lomara.protocol.box import (
     WorkerMessage,
 )
 from lomara.protocol.errors import LomaraError
-from lomara.protocol.evaluation_scopes import EVALUATION_SCOPE_HEADER
 from lomara.protocol.tasks import Member
 from lomara.protocol.tensors import compute_digest
 from lomara.transport.connection import Connection
@@ -45,7 +44,6 @@ class ScriptedWorker:
         self.heartbeat_seconds = 5.0
         self.echoes_heartbeats = True
         self.accepts_member_sample_counts = False
-        self.evaluation_scope = ""
         self.upload_reply: str = "receipt"  # Or "disconnect" or "pending", after the body.
         self.uploads: dict[str, tuple[Upload, bytes]] = {}  # By lease.
         self.received_bytes = bytearray()  # Every control message, upload header and body.
@@ -124,7 +122,7 @@ class ScriptedWorker:
             "timeout_seconds": 600.0,
             "train_seconds": 0.0,
             "work_fraction": 1.0,
-            "train": True,
+            "train": not fields.get("evaluate"),
             "evaluate": False,
             "measure_affinity": False,
             "model_digest": compute_digest(self.model),
@@ -140,8 +138,6 @@ class ScriptedWorker:
 
     async def _serve_control(self, request: web.Request) -> web.WebSocketResponse:
         socket = web.WebSocketResponse()
-        if self.evaluation_scope:
-            socket.headers[EVALUATION_SCOPE_HEADER] = self.evaluation_scope
         await socket.prepare(request)
         self._socket, self._request = socket, request
         self.open_connection_count += 1

@@ -11,7 +11,6 @@ from lomara.agent.answers import UnansweredUpdates
 from lomara.agent.capacity import exceeds_capacity, find_refusal
 from lomara.agent.connector import Connector, describe_error
 from lomara.agent.control import ControlConnection, encode_message
-from lomara.agent.evaluations import UnacknowledgedEvaluations
 from lomara.agent.lease import Lease, LeaseContext
 from lomara.agent.pacing import Link
 from lomara.agent.selection import CONNECTION_ERRORS, MIN_CONNECT_TIMEOUT_SECONDS, WorkerSelector
@@ -22,7 +21,6 @@ from lomara.protocol.box import (
     BoxMessage,
     Capacity,
     Evaluation,
-    EvaluationReceipt,
     Grant,
     Heartbeat,
     Hello,
@@ -39,7 +37,6 @@ from lomara.protocol.box import (
 from lomara.protocol.clock import ClusterClock
 from lomara.protocol.duplicates import DUPLICATE_NAME_MESSAGE
 from lomara.protocol.errors import LomaraError
-from lomara.protocol.evaluation_scopes import CLUSTER_SCOPE
 from lomara.protocol.uplink import get_max_uplink
 
 logger = logging.getLogger(__name__)
@@ -91,7 +88,6 @@ class Box:
         self._connection: ControlConnection | None = None
         self._deferred_messages: list[BoxMessage] = []  # Produced between Hello and Welcome.
         self._leases: dict[str, Lease] = {}
-        self._evaluations = UnacknowledgedEvaluations()
         self._recent_lease_ids: deque[str] = deque(maxlen=_RECENT_LEASE_COUNT)
         self._is_draining = False
         self._displacement_count = 0
@@ -150,7 +146,6 @@ class Box:
         self._selector.require_gateway(is_required)
 
     def abandon_leases(self, is_affected: Callable[[Grant], bool]) -> None:
-        self._evaluations.discard_evaluations(is_affected)
         for lease in (*self._leases.values(), *self._unanswered.list_leases()):
             if is_affected(lease.grant):
                 lease.abandon()
@@ -228,7 +223,6 @@ class Box:
         hello = Hello(
             PROTOCOL_VERSION, self.name, self.site, self.capacity, list(self._leases), uploaded
         )
-        self._repeat_evaluations(connection)
         self._write_message(connection, hello)
         # A Welcome is slow when many boxes join. Giving up would add to the leader's backlog, so
         # the box waits as long as the worker answers heartbeats.
@@ -249,7 +243,6 @@ class Box:
         self.disconnect_reason = ""
         logger.info("connected", extra={"worker": address})
         self._selector.record_gateways(welcome.gateways, address)
-        self._settle_evaluations(connection, set(hello.running).difference(welcome.revoked))
         for deferred_message in self._deferred_messages:
             self._write_message(connection, deferred_message)
         await self._stop_leases(welcome.revoked, "revoked")
@@ -266,8 +259,6 @@ class Box:
                 self._unanswered.handle_answer(message)
             elif isinstance(message, Heartbeat) and message.gateways:
                 self._selector.record_gateways(message.gateways, address)
-            elif isinstance(message, EvaluationReceipt):
-                self._evaluations.discard_evaluation(message.lease)
             elif isinstance(message, NoAnswer):
                 self.transfers.deliver_answer(message.lease, None)
                 if message.is_forgotten:
@@ -292,35 +283,9 @@ class Box:
             connection.socket.send_text(encoded_message)
 
     async def _send_evaluation(self, evaluation: Evaluation) -> None:
+        """Send it once. If the connection loses it, the cluster leases the evaluation again."""
         while self._connection is None or not self.connected.is_set():
             await self.connected.wait()
-        if scope := self._get_evaluation_scope(self._connection):
-            grant = self._leases[evaluation.lease].grant
-            self._evaluations.add_evaluation(evaluation, grant, scope)
-        self._write_evaluation(evaluation)
-
-    def _get_evaluation_scope(self, connection: ControlConnection) -> str:
-        """Return an empty string if min_sum_size forbids repetitions through `connection`."""
-        scope = connection.evaluation_scope or CLUSTER_SCOPE
-        return "" if scope == CLUSTER_SCOPE and self._context.has_min_sum_size else scope
-
-    def _repeat_evaluations(self, connection: ControlConnection) -> None:
-        """Call before the Hello, which ends the leases that it does not list as running."""
-        if connection.evaluation_scope:
-            scope = self._get_evaluation_scope(connection)
-            for evaluation in self._evaluations.start_repetition(scope):
-                self._write_message(connection, evaluation)
-
-    def _settle_evaluations(self, connection: ControlConnection, running_ids: set[str]) -> None:
-        """A Welcome acknowledges the repetitions. A worker without a scope gets them only now."""
-        lease_ids = () if connection.evaluation_scope else running_ids
-        scope = self._get_evaluation_scope(connection)
-        for evaluation in self._evaluations.retain_evaluations(scope, lease_ids):
-            self._write_evaluation(evaluation)
-
-    def _write_evaluation(self, evaluation: Evaluation) -> None:
-        if not self._context.accepts_member_sample_counts:
-            evaluation.member_sample_counts = None
         self._send_message(evaluation)
 
     # Leases.
@@ -387,8 +352,6 @@ class Box:
         del self._leases[lease_id]
         self._recent_lease_ids.append(lease_id)
         self._host.record_lease_end(lease.grant, lease.outcome, lease.error_type)
-        if lease.outcome == "revoked":
-            self._evaluations.discard_evaluation(lease_id)
         if lease.outcome != "vanished":
             timings = lease.phase_seconds if self._host.reports_timings else []
             seconds = (round(value, 3) for value in timings)

@@ -22,7 +22,6 @@ from lomara.protocol.box import CONTROL_PATH
 from lomara.protocol.clock import ClusterClock
 from lomara.protocol.duplicates import STANDBY_HEADER
 from lomara.protocol.errors import RETRYABLE_CODES, LomaraError
-from lomara.protocol.evaluation_scopes import EVALUATION_SCOPE_HEADER
 from lomara.protocol.gateways import split_gateway_address
 from lomara.protocol.routes import GET_ENDPOINTS, Route
 from lomara.security.credentials import describe_tls_error
@@ -158,21 +157,20 @@ class Connector:
     async def open_control_connection(
         self, address: str, timeout_seconds: float, *, is_standby: bool = False
     ) -> ControlConnection:
-        headers = {EVALUATION_SCOPE_HEADER: "1"} | ({STANDBY_HEADER: "1"} if is_standby else {})
+        headers = {STANDBY_HEADER: "1"} if is_standby else {}
         ssl_context = None if self._insecure else self.ssl_context
         async with self._control_limiter.hold_permit(), asyncio.timeout(timeout_seconds):
             stream = await open_stream(
                 address, ssl_context, timeout_seconds, self._proxy, self._local_host
             )
             try:
-                response_headers, received_bytes = await request_upgrade(
+                received_bytes = await request_upgrade(
                     stream, split_gateway_address(address)[1], CONTROL_PATH, headers
                 )
             except BaseException:
                 stream.abort()
                 raise
-        scope = response_headers.get(EVALUATION_SCOPE_HEADER, "")
-        return ControlConnection(address, stream, received_bytes, self._heartbeat_timers, scope)
+        return ControlConnection(address, stream, received_bytes, self._heartbeat_timers)
 
     async def refresh_control_addresses(self) -> None:
         """Ask a coordinator for the live workers. Concurrent callers share one request."""

@@ -77,7 +77,6 @@ class ControlConnection:
         "_timers",
         "_waiter",
         "address",
-        "evaluation_scope",
         "multiplexer",
         "socket",
     )
@@ -88,10 +87,8 @@ class ControlConnection:
         stream: SocketStream,
         received_bytes: bytes,
         timers: HeartbeatTimers,
-        evaluation_scope: str = "",
     ) -> None:
         self.address = address
-        self.evaluation_scope = evaluation_scope  # Empty if the worker acknowledges no evaluation.
         self._timers = timers
         self._schedule: _Schedule | None = None
         self._interval_tick_count = self._timeout_tick_count = self._ticks_until_heartbeat = 0

@@ -229,29 +229,22 @@ class Lease:
         if not self.uplink_mbps:
             self.work.set_suspended(True)
         await self._download_model(self.work)
-        await self._context.resolve_earlier_updates(self.grant)
+        if self.grant.train:
+            await self._context.resolve_earlier_updates(self.grant)
         self._end_phase()
-        try:
-            result = await self.work.compute_result()
-        except (Exception, asyncio.CancelledError):
-            # Waiting for a connection would hold the slot, and a revoked lease sends nothing.
-            is_reportable = self.outcome in ("failed", "expired") and not self._is_abandoned
-            if is_reportable and self._context.connected.is_set():
-                await self._send_metrics(self._context.host.get_finished_metrics(self.work))
-            raise
+        result = await self.work.compute_result()
         self._end_phase()
         self._timer.cancel()
         self._timer = self._schedule_expiry(self._deadline)
-        await self._send_metrics(result.metrics)
         if result.update is None:
+            await self._send_metrics(result.metrics)
             return "evaluated"
         if result.update.sample_count <= 0:
             raise WorkError("no_samples")
         if result.member_error_type and not self._context.accepts_member_sample_counts:
             raise WorkError(result.member_error_type)  # The member would count as trained.
         await self._upload_update(result.update)
-        self.error_type = result.error_type
-        if result.member_error_type and not result.error_type:
+        if result.member_error_type:
             self.error_type = f"{MEMBER_ERROR_PREFIX}{result.member_error_type}"[:64]
         return "uploaded"
 

@@ -43,9 +43,10 @@ class HeldOutMetrics:
 
 @dataclass(slots=True)
 class WorkResult:
+    """The update of a training lease, or the metrics of an evaluation lease."""
+
     update: Update | None = None
     metrics: HeldOutMetrics | None = None
-    error_type: str | None = None  # Of a failure that does not affect the update.
     member_error_type: str | None = None  # Of `train`, for a merged member that the update omits.
 
 
@@ -77,10 +78,6 @@ class BoxHost:
 
     def create_work(self, grant: Grant) -> Work:
         raise NotImplementedError
-
-    def get_finished_metrics(self, work: Work) -> HeldOutMetrics | None:
-        """Return the evaluation of a work whose compute_result then failed or was cancelled."""
-        return None
 
     def record_refusal(self, grant: Grant, reason: str) -> None:
         pass

@@ -11,7 +11,6 @@ from lomara.aggregator.resolver import Resolver
 from lomara.aggregator.statistics import WorkerStatistics
 from lomara.aggregator.tickets import Ticket, TicketSigner
 from lomara.config import NodeConfig
-from lomara.protocol.evaluation_scopes import CLUSTER_SCOPE
 from lomara.protocol.link import Directory, LeaseOrder, Report
 from lomara.protocol.tensors import Layout, parse_layout
 from lomara.runtime.concurrency import BackgroundTasks, ThreadPool
@@ -34,7 +33,6 @@ class IngestContext(ABC):
     """What serving boxes needs, on a node and on a gateway alike."""
 
     memory_cache: MemoryCache  # load_model adds to it.
-    evaluation_scope = CLUSTER_SCOPE
 
     def __init__(
         self,

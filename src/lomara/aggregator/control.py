@@ -20,8 +20,6 @@ from lomara.aggregator.recent_answers import convert_to_control_message
 from lomara.protocol.box import (
     PROTOCOL_VERSION,
     BoxMessage,
-    Evaluation,
-    EvaluationReceipt,
     Heartbeat,
     Hello,
     NoAnswer,
@@ -36,7 +34,6 @@ from lomara.protocol.box import (
 )
 from lomara.protocol.duplicates import DUPLICATE_NAME_MESSAGE, STANDBY_HEADER
 from lomara.protocol.errors import RETRYABLE_CODES, LomaraError
-from lomara.protocol.evaluation_scopes import CLUSTER_SCOPE, EVALUATION_SCOPE_HEADER
 from lomara.protocol.gateways import group_gateways
 from lomara.protocol.link import (
     BoxJoined,
@@ -62,7 +59,6 @@ MESSAGE_BURST_COUNT = 2048
 MESSAGES_PER_SECOND = 1000
 
 HELLO_TIMEOUT_SECONDS = 10.0
-_STOPPING_MESSAGE = "the worker is stopping"
 
 _encode = msgspec.json.Encoder().encode
 _decoder: msgspec.json.Decoder[BoxMessage] = msgspec.json.Decoder(BoxMessage)
@@ -75,7 +71,6 @@ class _Connection:
     __slots__ = (
         "_service",
         "box",
-        "evaluation_scope",
         "id",
         "is_standby",
         "last_message_time",
@@ -95,12 +90,10 @@ class _Connection:
         request: Request,
         peer: Peer,
         now: float,
-        evaluation_scope: str,
     ) -> None:
         self._service = service
         self.id = connection_id
         self.peer = peer
-        self.evaluation_scope = evaluation_scope  # Empty if the upgrade's response named none.
         self.is_standby = STANDBY_HEADER in request.headers
         self.last_message_time = now  # On the responsive clock.
         self.timeout_seconds = HELLO_TIMEOUT_SECONDS
@@ -154,51 +147,24 @@ class ControlService:
         self._by_box: dict[str, _Connection] = {}  # The last that the leader welcomed.
         self._expiring: list[_Connection] = []  # Those that can time out before the next scan.
         self._next_scan_time = 0.0
-        self._is_stopping = False
         self._bulk_addresses: dict[str, str] = {}  # By worker name.
         self._control_addresses: list[str] = []
         self._gateways: dict[str, SiteGateways] = {}  # By site.
-        context.link.acknowledge_evaluation = self._acknowledge_evaluation
 
     @property
     def box_count(self) -> int:
         return len(self._by_box)
-
-    @property
-    def has_connections(self) -> bool:
-        return bool(self._connections)
 
     def accept_box(self, stream: SocketStream, request: Request, peer: Peer) -> None:
         """Take over `stream`, or raise LomaraError."""
         context = self._context
         context.access.check_role(peer, "box", "fleet")
         self._check_admission()
-        scope = self._select_evaluation_scope(request, peer)
-        accept_upgrade(stream, request, {EVALUATION_SCOPE_HEADER: scope} if scope else None)
+        accept_upgrade(stream, request)
         now = context.clock.get_time()
-        connection = _Connection(
-            self, next(self._connection_ids), stream, request, peer, now, scope
-        )
+        connection = _Connection(self, next(self._connection_ids), stream, request, peer, now)
         self._connections[connection.id] = connection
         self._joining.add(connection)
-
-    def _select_evaluation_scope(self, request: Request, peer: Peer) -> str:
-        """A box that has missed its revocation or its site's new min_sum_size must not repeat."""
-        access, scope = self._context.access, self._context.evaluation_scope
-        site = access.get_box_site(peer)
-        if peer.identity and peer.identity.role == "box":
-            try:
-                access.check_box(peer, peer.identity.name, site)
-            except LomaraError:
-                return ""  # Its Hello gets the error.
-        gateways = self._gateways.get(site)
-        is_forbidden = scope == CLUSTER_SCOPE and gateways and gateways.min_sum_size > 1
-        return "" if is_forbidden or EVALUATION_SCOPE_HEADER not in request.headers else scope
-
-    def _acknowledge_evaluation(self, lease_id: str) -> None:
-        connection = self._by_box.get(parse_lease_id(lease_id)[0])
-        if connection and connection.evaluation_scope:
-            connection.send(EvaluationReceipt(lease_id))
 
     # Orders.
 
@@ -280,7 +246,7 @@ class ControlService:
         """Make the boxes rejoin whose Welcome may be lost, or all if the leader forgot them."""
         error = LomaraError("unavailable", "the worker's link to the leader was reset")
         for connection in list(self._connections.values() if is_new_session else self._joining):
-            if connection.box or connection.evaluation_scope:  # It may have caused reports.
+            if connection.box:
                 connection.close(error)
 
     def close_revoked_connections(self) -> None:
@@ -305,12 +271,6 @@ class ControlService:
                 )
             for connection in connections:
                 connection.close(error)
-
-    def drain_connections(self) -> None:
-        """Admit no further box, and ask each to close. What it has sent until then is handled."""
-        self._is_stopping = True
-        for connection in list(self._connections.values()):
-            connection.socket.request_close(TRY_AGAIN_LATER, f"unavailable: {_STOPPING_MESSAGE}")
 
     def abort_connections(self) -> None:
         for connection in list(self._connections.values()):
@@ -344,8 +304,6 @@ class ControlService:
 
     def _check_admission(self) -> None:
         self._check_serving()
-        if self._is_stopping:
-            raise LomaraError("unavailable", _STOPPING_MESSAGE)
         if len(self._connections) >= self._max_box_count:
             raise LomaraError("overloaded", f"the worker has {self._max_box_count} boxes")
         if len(self._joining) >= MAX_JOINING_COUNT or self._context.link.is_congested:
@@ -380,11 +338,6 @@ class ControlService:
             message = _decoder.decode(payload)
         except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
             raise LomaraError("invalid", f"malformed message: {error}") from None
-        if isinstance(message, Evaluation) and connection.evaluation_scope and not connection.box:
-            access, peer = self._context.access, connection.peer
-            access.check_box(peer, parse_lease_id(message.lease)[0], access.get_box_site(peer))
-            self._context.send_report(BoxSent(message))
-            return
         if isinstance(message, Hello) == bool(connection.box):
             raise LomaraError("invalid", "expected a hello as the first message, and only then")
         if isinstance(message, Heartbeat):

@@ -38,7 +38,7 @@ def create_grant(
         train_seconds=ticket.train_seconds,
         work_fraction=lease.work_fraction,
         train=lease.train,
-        evaluate=lease.evaluate,
+        evaluate=not lease.train,
         measure_affinity=lease.measure_affinity,
         model_digest=terms.model.digest,
         model_size=terms.model.size,

@@ -15,7 +15,6 @@ from lomara.aggregator.access import Peer
 from lomara.aggregator.context import IngestContext
 from lomara.aggregator.control import ControlService
 from lomara.aggregator.control_port import ControlPort
-from lomara.aggregator.draining import drain_worker
 from lomara.aggregator.resolver import REPEAT_SECONDS
 from lomara.aggregator.statistics import WorkerStatistics
 from lomara.aggregator.sums import SumWriter
@@ -90,10 +89,6 @@ class IngestWorker(ABC, Generic[_Context, _Sums]):
     async def maintain(self) -> None:
         """Called every _MAINTENANCE_SECONDS."""
 
-    async def drain(self) -> None:
-        """Called at a stop, while the worker still listens and is linked."""
-        await drain_worker(self._control, self._context.link)
-
     async def handle_server_request(
         self, connection: Connection, peer: Peer, request: ServerRequest
     ) -> None:
@@ -114,11 +109,7 @@ class IngestWorker(ABC, Generic[_Context, _Sums]):
                 group.create_task(context.link.run())
                 group.create_task(self._run_sweeps())
                 group.create_task(self._run_maintenance())
-                try:
-                    await self._run_certificate_checks()
-                except asyncio.CancelledError:
-                    await self.drain()
-                    raise
+                group.create_task(self._run_certificate_checks())
 
     def on_link_opened(self, is_new_session: bool) -> None:
         self._control.reset_connections(is_new_session)

@@ -7,7 +7,6 @@ import ssl
 import time
 from collections import deque
 from collections.abc import Callable, Sequence
-from itertools import chain
 from typing import NamedTuple, Protocol
 
 import aiohttp
@@ -15,7 +14,6 @@ import msgspec
 
 from lomara.aggregator.clock import ResponsiveClock
 from lomara.config import COORDINATOR_PORT, NodeConfig
-from lomara.protocol.box import Evaluation
 from lomara.protocol.clock import ClusterClock
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.link import (
@@ -23,7 +21,6 @@ from lomara.protocol.link import (
     LINK_HEARTBEAT_SECONDS,
     LINK_PATH,
     LINK_TIMEOUT_SECONDS,
-    BoxSent,
     Credits,
     LinkHello,
     Order,
@@ -97,7 +94,7 @@ class LinkListener(Protocol):
     def get_info(self) -> WorkerInfo: ...
 
     def on_link_opened(self, is_new_session: bool) -> None:
-        """Orders may be lost, and in a new session the uncommitted reports except evaluations."""
+        """Orders may be lost, and in a new session the uncommitted reports."""
 
     def on_order(self, order: Order) -> None: ...
 
@@ -143,13 +140,11 @@ class LeaderLink:
         self._frame_clock_time = self._quorum_clock_time = -NO_QUORUM_SECONDS
         self._queued: list[Report] = []
         self._uncommitted: deque[_SentFrame] = deque()
-        self._repeated_lease_ids: set[str] = set()  # Of the evaluations that this session repeats.
         self._backlog_count = 0
         self._sequence = 0
         self._has_output = asyncio.Event()
         self._is_collecting = False
         self.is_suspended = False
-        self.acknowledge_evaluation: Callable[[str], None] = lambda lease_id: None
         self._frame_interval = 0.0  # Not even a round's reports shorten it.
 
     @property
@@ -163,10 +158,6 @@ class LeaderLink:
     @property
     def is_congested(self) -> bool:
         return self._backlog_count > MAX_BACKLOG_COUNT
-
-    @property
-    def has_uncommitted_reports(self) -> bool:
-        return self._backlog_count > 0
 
     def check_quorum(self) -> None:
         if not self.has_quorum:
@@ -315,35 +306,17 @@ class LeaderLink:
         logger.info("linked to the leader", extra={"leader": address, "session": frame.session})
         if is_new_session:
             self._session = frame.session
-            self._reset_reports()
+            self._queued.clear()
+            self._uncommitted.clear()
+            self._backlog_count = self._sequence = 0
         self._listener.on_link_opened(is_new_session)
-
-    def _reset_reports(self) -> None:
-        """Keep only evaluations, which a box may not repeat and the leader counts once.
-
-        Each is repeated in one session, because a report that the leader refuses ends the link.
-        """
-        evaluations = {
-            report.message.lease: report
-            for report in chain(*(sent.reports for sent in self._uncommitted), self._queued)
-            if isinstance(report, BoxSent)
-            and isinstance(report.message, Evaluation)
-            and report.message.lease not in self._repeated_lease_ids
-        }
-        self._queued, self._repeated_lease_ids = list(evaluations.values()), set(evaluations)
-        self._uncommitted.clear()
-        self._backlog_count, self._sequence = len(self._queued), 0
 
     def _process_frame(self, frame: OrderFrame) -> None:
         self._frame_cluster_time, self.frame_wall_time = frame.time, frame.wall_time
         self._frame_real_time = time.monotonic()
         self._frame_clock_time = self._quorum_clock_time = self._clock.get_time()
         while self._uncommitted and self._uncommitted[0].sequence <= frame.committed_sequence:
-            reports = self._uncommitted.popleft().reports
-            self._backlog_count -= len(reports)
-            for report in reports:
-                if isinstance(report, BoxSent) and isinstance(report.message, Evaluation):
-                    self.acknowledge_evaluation(report.message.lease)
+            self._backlog_count -= len(self._uncommitted.popleft().reports)
         self._frame_interval = frame.interval
         for order in frame.orders:
             self._listener.on_order(order)

@@ -36,10 +36,10 @@ from lomara.transport.connection import Connection
 from lomara.transport.messages import (
     BlobRequest,
     PrefetchModel,
-    PutEvaluations,
     PutSum,
     ServerRequest,
     Stored,
+    TakeEvaluations,
 )
 from lomara.transport.stream import NODE_STREAM_WEIGHT
 
@@ -109,7 +109,7 @@ class Worker(IngestWorker[WorkerContext, SumWriter]):
         if isinstance(request, PutSum):
             await self._gateway_sums.handle_request(connection, peer, request)
             return
-        if isinstance(request, PutEvaluations):
+        if isinstance(request, TakeEvaluations):
             raise LomaraError("forbidden", "only a gateway accepts put_evaluations")
         self._context.access.check_role(peer, "node")
         connection.stream.weight = NODE_STREAM_WEIGHT

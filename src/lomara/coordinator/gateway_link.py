@@ -7,7 +7,7 @@ from aiohttp import web
 from lomara.aggregator.tickets import TicketSigner, create_ticket
 from lomara.coordinator.links import WorkerLink
 from lomara.core.state import ClusterState
-from lomara.leadership.gateways import filter_frame, restrict_deadlines, restrict_directory
+from lomara.leadership.gateways import filter_frame, restrict_directory
 from lomara.protocol import link
 from lomara.protocol.addresses import format_address, parse_address
 from lomara.protocol.errors import LomaraError
@@ -68,8 +68,6 @@ class GatewayRights:
     def restrict_order(self, order: link.Order) -> link.Order:
         if isinstance(order, link.Directory):
             return restrict_directory(self._state, order, self._site)
-        if isinstance(order, link.RoundDeadlines):
-            return restrict_deadlines(order, self._site)
         if isinstance(order, link.GrantLeases):
             for lease in order.leases:
                 ticket = create_ticket(order.terms, lease, self._site)

@@ -2,9 +2,7 @@
 
 from lomara.core.commands import EnrolBox
 from lomara.core.context import Context
-from lomara.core.evaluation_pools import record_cancelled_lease
 from lomara.core.leases import (
-    cancel_evaluation,
     decide_lease,
     get_lease_jobs,
     has_free_capacity,
@@ -39,7 +37,7 @@ def enrol_box(state: ClusterState, command: EnrolBox) -> None:
 
 
 def reject_revoked_updates(context: Context, kind: str, name: str) -> None:
-    """Revoke the open leases of a revoked box, site or serial, and cancel its evaluations.
+    """Revoke the open leases of a revoked box, site or serial.
 
     A box stays in a sum that its gateway has reserved: a second sum without it would reveal it.
     """
@@ -50,9 +48,6 @@ def reject_revoked_updates(context: Context, kind: str, name: str) -> None:
                 ("site", box.site),
                 ("serial", lease.serial),
             )
-            if is_revoked:
-                record_cancelled_lease(context.state, lease)
-                cancel_evaluation(context, lease)
             if is_revoked and lease.decision == "open" and (kind == "site" or not lease.sum_id):
                 revoke_lease(context, lease)
 
@@ -199,9 +194,6 @@ def _set_offline(context: Context, box: Box, last_seen_time: float) -> None:
     box.offline_wall_time = context.state.find_wall_time()
     for lease in box.leases.values():
         stop_lease(context, lease, "vanished", max(last_seen_time, lease.start_time))
-        if lease.evaluate:
-            for job in get_lease_jobs(context.state, lease):
-                job.failed_evaluators.add(box.name)  # Its version may not last until the deadline.
     context.observer.on_box_changed(box)
 
 

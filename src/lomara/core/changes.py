@@ -21,15 +21,12 @@ from lomara.core.demand import (
     refresh_demand,
 )
 from lomara.core.empty_updates import readmit_refused_boxes
-from lomara.core.evaluation_pools import list_latest_pools, reset_pool
 from lomara.core.evaluations import (
-    mark_if_fully_evaluated,
-    readmit_failed_evaluators,
+    discard_evaluations,
 )
 from lomara.core.families import SHARED_KEYS
 from lomara.core.jobs import create_job_spec, get_last_version, list_scalars
 from lomara.core.leases import (
-    cancel_evaluation,
     get_base_version,
     get_job_leases,
     list_sibling_jobs,
@@ -110,7 +107,7 @@ def count_earlier_evaluations(task: Task, spec: TaskSpec) -> int:
     An extension keeps them apart only if version 0 needs no further one.
     """
     latest = task.versions[-1]
-    count = latest.evaluation_count + sum(latest.pooled_counts.values())
+    count = latest.evaluation_count
     if spec.max_versions == 0 and is_evaluation_closed(task, latest):
         return count
     is_mixed = task.spec.max_versions == 0 and count < spec.evaluation_box_count
@@ -118,20 +115,15 @@ def count_earlier_evaluations(task: Task, spec: TaskSpec) -> int:
     return count if is_affected and _is_lease_changed(task.spec, spec) else 0
 
 
-def ends_evaluation_early(state: ClusterState, task: Task, plan: ChangePlan) -> bool:
+def ends_evaluation_early(task: Task, plan: ChangePlan) -> bool:
     """Whether the change leaves the latest version with fewer results than evaluation_box_count."""
     latest, spec = task.versions[-1], plan.spec
     is_changed = _is_lease_changed(task.spec, spec, _EVALUATION_KEYS)
-    kept_count = latest.evaluation_count + sum(
-        count
-        for pool in list_latest_pools(state, task)
-        if (count := latest.pooled_counts.get(pool.id, 0)) >= state.gateway_sites[pool.site]
-    )
     return (
         (is_changed or latest.has_earlier_evaluations)
         and plan.from_version == latest.number + 1
         and spec.max_versions != 0
-        and 0 < kept_count < spec.evaluation_box_count
+        and 0 < latest.evaluation_count < spec.evaluation_box_count
     )
 
 
@@ -256,7 +248,6 @@ def apply_due_changes(context: Context, job: Job) -> None:
     for previous, task in zip(previous_specs, tasks, strict=True):
         is_extended = job.spec.max_versions != latest_version
         _update_rankings(task, previous)
-        mark_if_fully_evaluated(job, task.versions[-1])
         is_extended = not is_complete(task, job)
         apply_retention(context, task)
         if task.status == "finished" and is_extended:
@@ -266,15 +257,11 @@ def apply_due_changes(context: Context, job: Job) -> None:
     pairs = zip(previous_specs, tasks, strict=True)
     if any(_is_lease_changed(spec, task.spec) for spec, task in pairs):
         job.empty_members = {}  # The new settings may select other samples.
-        changed_tasks = [
-            task
-            for spec, task in zip(previous_specs, tasks, strict=True)
-            if _is_lease_changed(spec, task.spec, _EVALUATION_KEYS)
-        ]
-        _retire_previous_settings(context, job, changed_tasks)
-        for previous, task in zip(previous_specs, tasks, strict=True):
-            if task in changed_tasks:
-                _record_max_sample_count(task, previous)
+        _revoke_latest_leases(context, job)
+    for previous, task in zip(previous_specs, tasks, strict=True):
+        if _is_lease_changed(previous, task.spec, _EVALUATION_KEYS):
+            discard_evaluations(context, task)
+        task.evaluation_retries.clear()  # The change may repair what made `evaluate` fail.
     revoke_unusable_leases(context, job)
     # An observer derives what it knows of a job from the spec that the job had at first.
     context.observer.on_job_removed(job)
@@ -290,46 +277,16 @@ def _update_rankings(task: Task, previous: TaskSpec) -> None:
         task.rankings = []
 
 
-def _record_max_sample_count(task: Task, previous: TaskSpec) -> None:
-    """An evaluation that was leased before a change can arrive after it."""
-    for version in task.versions:
-        if version is task.versions[-1] and not is_evaluation_closed(task, version):
-            version.max_sample_count = None
-        elif version.max_sample_count is None:
-            version.max_sample_count = previous.max_sample_count or 0
-
-
-def _retire_previous_settings(context: Context, job: Job, changed_tasks: list[Task]) -> None:
-    """Revoke their leases. A latest version keeps their evaluations, or starts without any."""
-    # The revocation removes boxes from the pools, but their gateways keep the results.
-    pools = [
-        (task, pool, list(pool.boxes))
-        for task in map(context.state.tasks.__getitem__, job.tasks)
-        if task.versions[-1].has_earlier_evaluations or task in changed_tasks
-        for pool in list_latest_pools(context.state, task)
-    ]
-    _revoke_latest_leases(context, job)
-    for latest in (task.versions[-1] for task in changed_tasks):
-        latest.has_earlier_evaluations = bool(latest.evaluation_count or latest.pending_count)
-    for task, pool, box_names in pools:
-        if task.versions[-1].has_earlier_evaluations:
-            job.evaluators |= {name for name, status in pool.boxes.items() if status == "reported"}
-        else:
-            reset_pool(context, pool, box_names)
-
-
 def _revoke_latest_leases(context: Context, job: Job) -> None:
-    """Accept no further update or evaluation of the latest version from the previous settings."""
+    """Accept no further update of the latest version from the previous settings."""
     state = context.state
     context.observer.on_work_discarded(job)
     for lease in get_job_leases(state, job):
-        if get_base_version(lease) != get_latest_version(state, job):
+        if not lease.train or get_base_version(lease) != get_latest_version(state, job):
             continue
         if list_sibling_jobs(state, lease, job):
             continue  # Its receipt holds for every group, so plan_change counts it as earlier.
-        cancel_evaluation(context, lease)
         revoke_lease(context, lease)
-    readmit_failed_evaluators(state, job)
 
 
 def reopen_round(state: ClusterState, job: Job) -> None:

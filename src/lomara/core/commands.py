@@ -2,6 +2,7 @@
 
 from typing import Any, Literal
 
+from lomara.core.evaluation_state import VersionKey
 from lomara.core.state import AuditEntry, EnrolmentToken, Refusal
 from lomara.protocol.api import RevocationKind
 from lomara.protocol.identifiers import UNASSIGNED_TASK_ID
@@ -59,6 +60,7 @@ class GrantLease(Tagged):
     work_fraction: float = 1.0
     upload_worker: str = ""
     eligible_box_count: int = 0  # The boxes that can run the job, up to MIN_SAMPLE_SIZE.
+    evaluation: VersionKey | None = None  # What the lease evaluates. None: it trains.
 
 
 class MoveLease(Tagged):

@@ -1,4 +1,4 @@
-"""A job's version numbers, and the kind of lease that it accepts now."""
+"""A job's version numbers, and the leases that it accepts now."""
 
 import math
 from typing import Literal
@@ -6,6 +6,7 @@ from typing import Literal
 from msgspec.structs import fields
 
 from lomara.core.context import Context
+from lomara.core.evaluation_demand import review_evaluations
 from lomara.core.state import ClusterState, Job, JobDemand, Task, Version
 from lomara.protocol.tasks import TaskSpec
 
@@ -68,27 +69,6 @@ def is_evaluation_closed(task: Task, version: Version) -> bool:
     return version.has_earlier_evaluations and task.spec.max_versions != 0
 
 
-def needs_evaluation(state: ClusterState, job: Job, training_box: str | None = None) -> bool:
-    """Whether a member's latest version has too few evaluations, received or leased.
-
-    training_box is about to get its only lease on that version, so it could not replace a missing
-    result later. For it, the leased evaluations that may not count are left out.
-    """
-    for name in job.tasks:
-        task = state.tasks[name]
-        latest = task.versions[-1]
-        if (latest.number == 0 and task.has_replaced_trunk) or is_evaluation_closed(task, latest):
-            continue
-        count = latest.evaluation_count + latest.pending_count
-        # One failed evaluator does not replace another, or `evaluate` could fail in every lease.
-        if training_box is not None and training_box not in job.failed_evaluators:
-            failed_boxes = latest.evaluating_boxes & job.failed_evaluators
-            count -= len(failed_boxes | latest.undersized_pool_boxes)
-        if count < task.spec.evaluation_box_count:
-            return True
-    return False
-
-
 def is_waiting_for_members(job: Job) -> bool:
     return job.measure_affinity and len(job.tasks) < job.spec.merge_size
 
@@ -97,8 +77,6 @@ def compute_demand(state: ClusterState, job: Job) -> JobDemand:
     statuses = {state.tasks[task].status for task in job.tasks}
     if job.model_id is None:
         return "none"
-    if statuses == {"finished"} or (statuses == {"running"} and job.spec.max_versions == 0):
-        return "evaluate" if needs_evaluation(state, job) else "none"
     if statuses != {"running"} or not can_publish(state, job):
         return "none"
     if is_waiting_for_members(job):
@@ -116,3 +94,11 @@ def refresh_demand(context: Context, job: Job, *, changed: bool = False) -> None
     if changed or demand != job.demand:
         job.demand = demand
         context.observer.on_job_changed(job)
+    if changed:
+        refresh_evaluations(context, job)
+
+
+def refresh_evaluations(context: Context, job: Job) -> None:
+    statuses = {context.state.tasks[task].status for task in job.tasks}
+    accepts_leases = statuses <= {"running", "finished"} and not is_waiting_for_members(job)
+    review_evaluations(context, job, accepts_leases)

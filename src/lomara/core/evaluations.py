@@ -1,148 +1,102 @@
-"""The record by which each box's evaluation of a version counts exactly once.
-
-A box is in a version's evaluating_boxes while it has a lease with `evaluate`, and in its
-evaluated_boxes once its result is in the means. `jobs` are those of get_lease_jobs.
-"""
-
-from collections.abc import Iterator
+"""Commit of evaluations: the result of one lease, or the mean of a site with min_sum_size."""
 
 from lomara.core.context import Context
-from lomara.core.demand import (
-    finish_if_complete,
-    get_latest_version,
-    is_evaluation_closed,
-    refresh_demand,
-)
+from lomara.core.demand import finish_if_complete, refresh_demand
 from lomara.core.error_counts import record_error
-from lomara.core.metrics import (
-    add_evaluation_ranges,
-    add_scalars,
-    add_site_scalars,
-    count_non_finite,
-    has_scalar,
-    select_declared_scalars,
+from lomara.core.evaluation_state import HeldEvaluation
+from lomara.core.leases import (
+    decide_lease,
+    find_lease,
+    get_job_leases,
+    get_lease_tasks,
+    revoke_lease,
 )
-from lomara.core.state import Box, ClusterState, Job, Lease, Task, Version
+from lomara.core.panels import record_evaluation, start_revision
+from lomara.core.retention import apply_retention, get_version
+from lomara.core.state import ClusterState, Lease, Task, Version, Worker
 from lomara.protocol.box import Evaluation
+from lomara.protocol.link import EvaluationsPooled
 
 
-def find_version(task: Task, number: int) -> Version | None:
-    index = number - task.versions[0].number
-    return task.versions[index] if index >= 0 else None
-
-
-def _find_versions(state: ClusterState, lease: Lease, job: Job) -> Iterator[tuple[Task, Version]]:
-    """Yield each member's record of the lease's base version."""
-    for task in map(state.tasks.__getitem__, job.tasks):
-        if version := find_version(task, lease.base_versions[0]):
-            yield task, version
-
-
-def is_final(task: Task, version: Version) -> bool:
-    """Whether the version can receive no further evaluation."""
-    return version is not task.versions[-1] and not version.pending_count
-
-
-def mark_if_fully_evaluated(job: Job, version: Version) -> None:
-    """The mark stays, since a change or a split can give the job another evaluation_box_count."""
-    if 0 < job.spec.evaluation_box_count <= version.evaluation_count:
-        version.is_fully_evaluated = True
-
-
-def forget_evaluated_boxes(state: ClusterState, task: Task, version: Version) -> None:
-    if is_final(task, version):
-        version.evaluated_boxes.clear()
-        # A remaining pool can still become due, for the results of its failed leases.
-        for exclusions in (version.min_sequences, version.cancelled_leases):
-            for pool_id in [x for x in exclusions if x not in state.evaluation_pools]:
-                del exclusions[pool_id]
-
-
-def start_evaluation(state: ClusterState, lease: Lease, job: Job) -> None:
-    for task, version in _find_versions(state, lease, job):
-        version.evaluating_boxes.add(lease.box)
-        if is_evaluation_closed(task, version):
-            version.ignored_boxes.add(lease.box)
-
-
-def end_evaluation(context: Context, lease: Lease, jobs: list[Job]) -> None:
-    """Accept no further evaluation from the lease. Another lease may replace a missing one."""
-    if not lease.evaluate:
-        return
-    lease.evaluate = False
-    for job in jobs:
-        for task, version in _find_versions(context.state, lease, job):
-            version.evaluating_boxes.discard(lease.box)
-            version.undersized_pool_boxes.discard(lease.box)
-            version.ignored_boxes.discard(lease.box)
-            forget_evaluated_boxes(context.state, task, version)
-        refresh_demand(context, job)
-
-
-def exclude_evaluators(state: ClusterState, lease: Lease, job: Job) -> None:
-    """Grant the lease's box no further evaluation of its base version."""
-    if lease.base_versions[0] == get_latest_version(state, job):
-        job.evaluators.add(lease.box)
-
-
-def readmit_failed_evaluators(state: ClusterState, job: Job) -> None:
-    latest_versions = (state.tasks[name].versions[-1] for name in job.tasks)
-    job.evaluators = {box for version in latest_versions for box in version.evaluated_boxes}
-
-
-def add_evaluation(context: Context, lease: Lease, jobs: list[Job], evaluation: Evaluation) -> None:
-    """If it is unusable, lease.evaluate stays set, so that the release reports it as missing."""
+def commit_evaluation(context: Context, evaluation: Evaluation) -> None:
+    """Acknowledge the lease. Without a declared scalar it stays open, and fails at its release."""
     state = context.state
-    versions = [pair for job in jobs for pair in _find_versions(state, lease, job)]
-    versions = [(task, item) for task, item in versions if lease.box not in item.ignored_boxes]
-    if count_evaluation(context, state.boxes[lease.box], versions, evaluation):
-        end_evaluation(context, lease, jobs)
+    if (lease := _find_open_lease(state, evaluation.lease)) is None:
+        return
+    [task] = get_lease_tasks(state, lease)
+    version = task.find_version(lease.base_versions[0])
+    if version is None or version.model_id is None:  # It was skipped and deleted meanwhile.
+        _end_lease(context, task, lease, is_committed=False)
+    elif _record_result(context, task, version, [evaluation]):
+        _end_lease(context, task, lease, is_committed=True)
 
 
-def count_evaluation(
-    context: Context,
-    box: Box,
-    versions: list[tuple[Task, Version]],
-    evaluation: Evaluation,
-    *,
-    has_site_mean: bool = True,
+def hold_evaluation(context: Context, worker: Worker, lease_id: str) -> None:
+    """End the lease, so that its box can train while a gateway's worker holds its result."""
+    state = context.state
+    if (lease := _find_open_lease(state, lease_id)) is None:
+        return
+    [task] = get_lease_tasks(state, lease)
+    if evaluation := task.open_evaluations.get(lease.base_versions[0]):
+        item = HeldEvaluation(lease.id, lease.serial, worker.info.name, worker.session, state.time)
+        evaluation.held[lease.box] = item
+    _end_lease(context, task, lease, is_committed=False)
+
+
+def commit_mean(context: Context, report: EvaluationsPooled) -> None:
+    """Accept exactly the leases of a reserved mean, once."""
+    state = context.state
+    task = state.tasks.get(report.task)
+    if task is None or report.version not in task.open_evaluations:
+        return
+    version, held = get_version(task, report.version), task.open_evaluations[report.version].held
+    lease_ids = sorted(evaluation.lease for evaluation in report.evaluations)
+    for mean in version.reserved_means:
+        held_ids = sorted(held[name].lease for name in mean.boxes if name in held)
+        if held_ids == lease_ids and len(held_ids) == len(mean.boxes):
+            break
+    else:
+        return
+    for name in mean.boxes:
+        del held[name]
+    state.jobs[task.job].evaluation_review_time = state.time
+    if _record_result(context, task, version, report.evaluations):
+        version.reserved_means = [other for other in version.reserved_means if other is not mean]
+    else:  # Fewer than min_sum_size of its boxes have any one scalar.
+        mean.attempt_count, mean.timeout_time = mean.attempt_count + 1, None
+        record_error(task, state.boxes[mean.boxes[0]], "evaluate.no_evaluation", state.time)
+
+
+def discard_evaluations(context: Context, task: Task) -> None:
+    """Accept no further result of the task's previous settings."""
+    for lease in get_job_leases(context.state, context.state.jobs[task.job]):
+        if not lease.train and lease.tasks == (task.spec.name,) and lease.decision == "open":
+            revoke_lease(context, lease)
+    for evaluation in task.open_evaluations.values():
+        evaluation.held.clear()
+    start_revision(task)
+
+
+def _find_open_lease(state: ClusterState, lease_id: str) -> Lease | None:
+    lease = find_lease(state, lease_id)
+    return lease if lease and not lease.train and lease.decision == "open" else None
+
+
+def _end_lease(context: Context, task: Task, lease: Lease, *, is_committed: bool) -> None:
+    task.evaluation_retries.pop(lease.box, None)
+    decide_lease(context, lease, None if is_committed else "lease_ended")
+
+
+def _record_result(
+    context: Context, task: Task, version: Version, evaluations: list[Evaluation]
 ) -> bool:
-    """Add it to the versions without the box's result. Return whether it has a declared scalar."""
-    state, is_usable, incomplete_tasks = context.state, False, []
-    for task, version in versions:
-        job, spec, weight = (
-            state.jobs[task.job],
-            task.spec,
-            evaluation.get_sample_count(task.spec.name),
-        )
-        reported = evaluation.scalars.get(spec.name, {}) if weight else {}
-        scalars = select_declared_scalars(spec, reported)
-        names = [name for name in job.scalars if has_scalar(scalars, name)]
-        if spec.evaluation_box_count and (not names or spec.best_metric not in (None, *names)):
-            incomplete_tasks.append(task)
-        if not names:
-            continue
-        is_usable = True
-        job.failed_evaluators.discard(box.name)
-        if version is task.versions[-1]:
-            job.evaluators.add(box.name)
-        if box.name in version.evaluated_boxes or (version.number == 0 and task.has_replaced_trunk):
-            continue
-        if (max_sample_count := version.max_sample_count) is None:
-            max_sample_count = spec.max_sample_count
-        weight = min(weight, max_sample_count or weight)
-        add_evaluation_ranges(job, version, scalars)
-        add_scalars(job, version.evaluation, scalars, weight)
-        if count_non_finite(job.scalars, version.evaluation, scalars):
-            record_error(task, box, "evaluate.not_finite", state.time)
-        if has_site_mean and version.model_id is not None:
-            add_site_scalars(job, version.site_evaluations, box, scalars, weight)
-        version.evaluated_boxes.add(box.name)
-        version.evaluation_count += 1
-        mark_if_fully_evaluated(job, version)
-        if finish_if_complete(state, task, job):
-            refresh_demand(context, job, changed=True)
-    for task in incomplete_tasks if is_usable else ():
-        state.jobs[task.job].failed_evaluators.add(box.name)
-        record_error(task, box, "evaluate.no_metric", state.time)
-    return is_usable
+    """Return False, and change nothing, if the result has no declared scalar."""
+    state, previous_count = context.state, version.evaluation_count
+    if not record_evaluation(state, task, version, evaluations):
+        return False
+    if previous_count < task.spec.evaluation_box_count <= version.evaluation_count:
+        apply_retention(context, task)  # A client that sees the full count also sees the new best.
+    job = state.jobs[task.job]
+    if finish_if_complete(state, task, job):
+        refresh_demand(context, job, changed=True)
+    return True

@@ -172,7 +172,8 @@ def _inherit_trunk(context: Context, parent: Job, child: Job, replaced_tasks: se
     state = context.state
     source = state.tasks[parent.tasks[0]].versions[-1]
     trunk_id = parent.trunk_id or source.model_id
-    is_started = parent.trunk_id or parent.sealed_round or parent.open_round.entries or child.leases
+    is_training = any(lease.train for lease in get_job_leases(state, child))
+    is_started = parent.trunk_id or parent.sealed_round or parent.open_round.entries or is_training
     has_trunk = source.number > 0 or trunk_id == state.tasks[child.tasks[0]].versions[-1].model_id
     for name in child.tasks if is_started else ():
         state.tasks[name].has_replaced_trunk = name in replaced_tasks
@@ -212,10 +213,11 @@ def _create_child(state: ClusterState, parent: Job, group: list[str]) -> Job:
         for lease in get_job_leases(state, parent)
         if not set(group).isdisjoint(lease.tasks)
     }
+    running_count = sum(lease.running for lease in get_job_leases(state, child))
+    for name in group:  # An evaluation lease stays with only one group.
+        state.tasks[name].running_count = running_count
     child.contributors = parent.contributors - parent.open_round.refused_boxes
     child.empty_members = dict(parent.empty_members)
-    child.evaluators = set(parent.evaluators)
-    child.failed_evaluators = set(parent.failed_evaluators)
     child.invalid_boxes = set(parent.invalid_boxes)
     child.abort_count = parent.abort_count
     child.model_norm = parent.model_norm

@@ -1,35 +1,34 @@
 """The life cycle of a lease.
 
 Two things end independently: the capacity that a lease holds, which only its box releases, and
-the decision on its update, which only the state machine makes. The lease is removed after both.
+the decision on its result, which only the state machine makes. The lease is removed after both.
+The result is an update, or else an evaluation.
 """
 
 from collections.abc import Iterator
 
-from msgspec.structs import replace
-
 from lomara.core.blobs import release_blob, retain_blob
 from lomara.core.commands import GrantLease
 from lomara.core.context import Context
-from lomara.core.demand import get_latest_version, needs_evaluation, refresh_demand
+from lomara.core.demand import get_latest_version
 from lomara.core.error_counts import record_error
-from lomara.core.evaluation_pools import remove_pooled_box, set_pool_status
-from lomara.core.evaluations import (
-    end_evaluation,
-    exclude_evaluators,
-    start_evaluation,
-)
+from lomara.core.evaluation_means import can_be_leased
+from lomara.core.evaluation_retries import record_missing_result
+from lomara.core.evaluation_state import VersionKey
 from lomara.core.limits import record_empty_box, record_training_grant
 from lomara.core.observer import StopReason
 from lomara.core.receipts import get_recorded_answer, record_answer
+from lomara.core.retention import get_version
 from lomara.core.state import CAPACITY_TOLERANCE, Box, ClusterState, Job, Lease, Task
 from lomara.core.task_records import record_lease
 from lomara.core.usage import confirm_upload, record_stop, record_usage
-from lomara.protocol.box import MEMBER_ERROR_PREFIX, Receipt, Rejection, Release
+from lomara.protocol.box import Receipt, Rejection, Release
 from lomara.protocol.eligibility import is_job_offered
 from lomara.protocol.errors import ErrorCode, LomaraError
 from lomara.protocol.link import DisconnectBox, RevokeLease
 from lomara.protocol.values import create_lease_id
+
+_NOT_OFFERED_REASON = "the box lacks the dataset or the trainer, or excludes the tenant or the task"
 
 
 def find_lease(state: ClusterState, lease_id: str) -> Lease | None:
@@ -94,18 +93,24 @@ def get_answer(state: ClusterState, lease_id: str) -> Receipt | Rejection | None
 def grant_lease(context: Context, grant: GrantLease) -> Lease:
     state = context.state
     box, job = state.boxes[grant.box], state.jobs[grant.job]
-    _validate_grant(box, job, grant)
-    assert job.model_id is not None
-    train = job.demand == "train"
-    base_versions = (get_latest_version(state, job),) * len(job.tasks)
+    _validate_grant(state, box, job, grant)
+    train = grant.evaluation is None
+    tasks, task_ids, model_id = job.tasks, job.task_ids, job.model_id
+    number = get_latest_version(state, job)
+    if grant.evaluation is not None:
+        name, number = grant.evaluation
+        tasks, task_ids = (name,), (state.tasks[name].id,)
+        model_id = get_version(state.tasks[name], number).model_id
+        _remove_pending_evaluation(job, grant)
+    assert model_id is not None
     # With more keyword arguments, CPython would pass them all through a temporary dictionary.
     lease = Lease(
         create_lease_id(box.name, box.next_sequence),
         box.name,
         job.name,
-        job.tasks,
-        base_versions,
-        job.model_id,
+        tasks,
+        (number,) * len(tasks),
+        model_id,
         slot_count=grant.slot_count,
         compute_units=grant.compute_units,
         uplink_mbps=grant.uplink_mbps,
@@ -115,12 +120,10 @@ def grant_lease(context: Context, grant: GrantLease) -> Lease:
         upload_worker=grant.upload_worker,
         upload_bytes=job.upload_bytes if train else 0,
         train=train,
-        evaluate=box.name not in job.evaluators
-        and needs_evaluation(state, job, box.name if train else None),
         measure_affinity=train and job.measure_affinity and len(job.tasks) > 1,
     )
-    lease.task_ids, lease.serial = job.task_ids, box.serial
-    lease.record_indexes = tuple([record_lease(state, state.tasks[x], box.site) for x in job.tasks])
+    lease.task_ids, lease.serial = task_ids, box.serial
+    lease.record_indexes = tuple([record_lease(state, state.tasks[x], box.site) for x in tasks])
     box.next_sequence += 1
     box.leases[lease.id] = lease
     box.free_slot_count -= lease.slot_count
@@ -132,28 +135,49 @@ def grant_lease(context: Context, grant: GrantLease) -> Lease:
     retain_blob(state, lease.model_id)
     state.workers[lease.upload_worker].reserved_bytes += lease.upload_bytes
     start_lease(context, lease)
-    if lease.evaluate:
-        start_evaluation(state, lease, job)
-        set_pool_status(context, lease, "leased")
-        refresh_demand(context, job)
     return lease
 
 
-def _validate_grant(box: Box, job: Job, grant: GrantLease) -> None:
-    capacity = box.capacity
+def _validate_grant(state: ClusterState, box: Box, job: Job, grant: GrantLease) -> None:
+    reason: str | None
     if box.worker is None:
         reason = "the box is offline"
-    elif job.demand == "none":
-        reason = "the job accepts no lease"
-    elif box.name in job.leases or box.name in job.excluded_boxes:
-        reason = "the box holds a lease of this job or has contributed to its latest version"
-    elif not is_job_offered(capacity, job.spec, job.tenants, job.tasks):
-        reason = "the box lacks the dataset or the trainer, or excludes the tenant or the task"
-    elif not has_free_capacity(box, grant.slot_count, grant.compute_units, grant.uplink_mbps):
-        reason = "the slice exceeds the box's free capacity"
+    elif box.name in job.leases:
+        reason = "the box holds a lease of this job"
+    elif grant.evaluation is None:
+        reason = _find_training_refusal(box, job)
     else:
-        return
-    raise LomaraError("conflict", f"cannot apply {grant}: {reason}")
+        reason = _find_evaluation_refusal(state, box, job, grant.evaluation)
+    if not (
+        reason or has_free_capacity(box, grant.slot_count, grant.compute_units, grant.uplink_mbps)
+    ):
+        reason = "the slice exceeds the box's free capacity"
+    if reason:
+        raise LomaraError("conflict", f"cannot apply {grant}: {reason}")
+
+
+def _find_training_refusal(box: Box, job: Job) -> str | None:
+    if job.demand == "none":
+        return "the job accepts no lease"
+    if box.name in job.contributors:
+        return "the box has contributed to the job's latest version"
+    if not is_job_offered(box.capacity, job.spec, job.tenants, job.tasks):
+        return _NOT_OFFERED_REASON
+    return None
+
+
+def _find_evaluation_refusal(
+    state: ClusterState, box: Box, job: Job, key: VersionKey
+) -> str | None:
+    if all(item.key != key for item in job.pending_evaluations.get(box.name, ())):
+        return "that evaluation is not pending for the box"
+    return None if can_be_leased(state.tasks[key[0]], box) else _NOT_OFFERED_REASON
+
+
+def _remove_pending_evaluation(job: Job, grant: GrantLease) -> None:
+    others = [x for x in job.pending_evaluations.pop(grant.box) if x.key != grant.evaluation]
+    if others:
+        job.pending_evaluations[grant.box] = others
 
 
 def has_free_capacity(box: Box, slot_count: int, compute_units: float, uplink_mbps: float) -> bool:
@@ -190,41 +214,21 @@ def stop_lease(
         lease.running = False
         record_stop(context.state, lease, reason, time)
         _add_running_count(context.state, lease, -1)
-        if not lease.train and reason in ("failed", "refused", "expired"):
-            _exclude_failed_evaluator(context.state, lease)
         context.observer.on_lease_stopped(lease, reason, time, release)
 
 
-def _exclude_failed_evaluator(state: ClusterState, lease: Lease) -> None:
-    """A finished task cannot be stopped, so only one with max_versions=0 repeats a failed lease."""
-    for job in get_lease_jobs(state, lease):
-        if 0 < get_base_version(lease) == job.spec.max_versions:
-            exclude_evaluators(state, lease, job)
+def _abandon_evaluation(context: Context, lease: Lease, error_type: str | None) -> None:
+    """Reject an open evaluation lease. error_type is None if it was lost or revoked."""
+    for task in get_lease_tasks(context.state, lease):
+        record_missing_result(context.state, task, lease, error_type)
+    decide_lease(context, lease, "lease_ended")
 
 
-def _report_missing_evaluation(
-    context: Context, lease: Lease, release: Release, is_evaluation_held: bool
-) -> Release:
-    """Return the release with the error of a lease that ends without its evaluation."""
-    has_failed = release.error_type and not release.error_type.startswith(MEMBER_ERROR_PREFIX)
-    is_expected = release.outcome in ("uploaded", "evaluated") and not (lease.train and has_failed)
-    if (is_expected or is_evaluation_held) and set_pool_status(context, lease, "reported"):
-        for job in (jobs := get_lease_jobs(context.state, lease)):
-            exclude_evaluators(context.state, lease, job)
-        end_evaluation(context, lease, jobs)
-        return release
-    if not is_expected:
-        return release
-    if lease.train:
-        return replace(release, error_type="evaluate.no_evaluation")
-    return replace(release, outcome="failed", error_type="no_evaluation")
-
-
-def cancel_evaluation(context: Context, lease: Lease) -> None:
-    """Count no result of the lease, also if its gateway already holds one."""
-    if lease.evaluate:
-        end_evaluation(context, lease, get_lease_jobs(context.state, lease))
-        remove_pooled_box(context, lease)
+def _get_evaluation_error(release: Release) -> str | None:
+    if release.outcome == "revoked":
+        return None
+    defaults = {"expired": "timeout", "failed": "failed", "refused": "refused"}
+    return release.error_type or defaults.get(release.outcome, "no_evaluation")
 
 
 def _add_running_count(state: ClusterState, lease: Lease, increment: int) -> None:
@@ -233,29 +237,25 @@ def _add_running_count(state: ClusterState, lease: Lease, increment: int) -> Non
             state.tasks[task].running_count += increment
 
 
-def release_lease(
-    context: Context, lease: Lease, release: Release, is_evaluation_held: bool = False
-) -> None:
+def release_lease(context: Context, lease: Lease, release: Release) -> None:
     """Free the lease's capacity, on its box's confirmation."""
     if not lease.holding:
         return
     state = context.state
     box = state.boxes[lease.box]
-    if lease.evaluate:
-        release = _report_missing_evaluation(context, lease, release, is_evaluation_held)
-        if lease.evaluate and release.error_type:
-            for job in get_lease_jobs(state, lease):
-                job.failed_evaluators.add(box.name)
     lease.holding = False
     recompute_free_capacity(box)
     stop_lease(context, lease, release.outcome, state.time, release)
     record_usage(state, lease, box.site, release)
-    if release.outcome == "uploaded" and release.error_type:  # Its evaluation or a member failed.
+    if lease.decision == "open" and not lease.train:
+        _abandon_evaluation(context, lease, _get_evaluation_error(release))
+        return
+    if release.outcome == "uploaded" and release.error_type:  # A merged member failed.
         count_error(state, lease, release.error_type)
     if lease.decision == "open" and release.outcome != "uploaded" and not lease.sum_id:
         if release.outcome in ("failed", "refused", "expired"):
             count_error(state, lease, release.error_type or release.outcome)
-        if lease.train and release.error_type == "no_samples":
+        if release.error_type == "no_samples":
             for job in get_lease_jobs(state, lease):
                 record_empty_box(context, job, lease.box)
         decide_lease(context, lease, "lease_ended")
@@ -310,8 +310,10 @@ def revoke_lease(
     if lease.running:
         stop_lease(context, lease, reason, context.state.time)
         context.send_to_box(context.state.boxes[lease.box], RevokeLease(lease.id))
-    if lease.decision == "open":
+    if lease.decision == "open" and lease.train:
         decide_lease(context, lease, code)
+    elif lease.decision == "open":
+        _abandon_evaluation(context, lease, "timeout" if reason == "expired" else None)
 
 
 def expire_lease(context: Context, lease: Lease) -> None:
@@ -321,7 +323,8 @@ def expire_lease(context: Context, lease: Lease) -> None:
         # Safe without a confirmation: an offline box gets nothing before its next Hello.
         release_lease(context, lease, Release(lease.id, "revoked"))
     elif lease.running or lease.decision == "open":
-        count_error(context.state, lease, "expired")
+        if lease.train:
+            count_error(context.state, lease, "expired")
         revoke_lease(context, lease, reason="expired")
     else:
         context.send_to_box(box, DisconnectBox(box.name, box.connection))
@@ -335,14 +338,12 @@ def _remove_lease(context: Context, lease: Lease) -> None:
     release_blob(context, lease.model_id)
     for job in jobs:
         del job.leases[lease.box]
-    if lease.evaluate:
-        set_pool_status(context, lease, "failed")
-    end_evaluation(context, lease, jobs)
     context.observer.on_box_changed(box)
 
 
 def get_lease_tasks(state: ClusterState, lease: Lease) -> list[Task]:
-    return [state.tasks[task] for job in get_lease_jobs(state, lease) for task in job.tasks]
+    names = (name for job in get_lease_jobs(state, lease) for name in job.tasks)
+    return [state.tasks[name] for name in names if lease.train or name in lease.tasks]
 
 
 def count_error(state: ClusterState, lease: Lease, error_type: str, rejection: str = "") -> None:

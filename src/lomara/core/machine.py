@@ -10,7 +10,8 @@ from lomara.core import (
     bundles,
     changes,
     commands,
-    evaluation_pools,
+    demand,
+    evaluations,
     history,
     jobs,
     leases,
@@ -49,7 +50,9 @@ def apply_command(context: Context, command: commands.Command) -> None:
             blobs.advance_horizon(state, max_blob_horizon)
             for job in state.jobs.values():
                 rounds.advance_round(context, job)
-            evaluation_pools.review_pools(context)
+                review_time = job.evaluation_review_time
+                if review_time is not None and review_time <= state.time:
+                    demand.refresh_evaluations(context, job)
         case commands.StartEpoch(epoch, leader):
             state.epoch, state.leader = epoch, leader
         case commands.RecordResignation():
@@ -145,9 +148,9 @@ def apply_report(context: Context, worker: Worker, report: link.Report) -> None:
             message = report.message
             if isinstance(message, Release):
                 if lease := leases.find_lease(state, message.lease):
-                    leases.release_lease(context, lease, message, report.is_evaluation_held)
+                    leases.release_lease(context, lease, message)
             elif isinstance(message, Evaluation):
-                updates.record_evaluation(context, message)
+                evaluations.commit_evaluation(context, message)
             else:
                 updates.resolve_update(context, worker.info.name, message.lease)
         case link.SumStored():
@@ -157,7 +160,9 @@ def apply_report(context: Context, worker: Worker, report: link.Report) -> None:
             reply = reserve_members(context, worker.info.name, report)
             context.orders[worker.info.name].append(reply)
         case link.EvaluationsPooled():
-            evaluation_pools.add_pooled_evaluations(context, report)
+            evaluations.commit_mean(context, report)
+        case link.EvaluationHeld(lease_id):
+            evaluations.hold_evaluation(context, worker, lease_id)
         case link.BoxJoined():
             boxes.join_box(context, worker, report)
         case link.BoxLeft():

@@ -1,9 +1,8 @@
 """Weighted means of the scalars that boxes report, over the fleet and for each site."""
 
-import math
 from collections.abc import Iterable
 
-from lomara.core.state import Box, Job, Mean, SiteMeans, ValueRange, Version
+from lomara.core.state import Box, Job, Mean, SiteMeans
 from lomara.protocol.tasks import STANDARD_SCALARS, TaskSpec
 from lomara.protocol.values import get_non_finite_marker
 
@@ -41,24 +40,6 @@ def count_non_finite(
     for name in marked_names:
         means.setdefault(name, Mean()).non_finite_count += 1
     return len(marked_names)
-
-
-def get_evaluation_range(version: Version, name: str) -> ValueRange:
-    if stored := version.evaluation_ranges.get(name):
-        return stored
-    mean = compute_means(version.evaluation).get(name)
-    if mean is None:
-        return ValueRange(0, math.inf, -math.inf)
-    return ValueRange(version.evaluation_count, mean, mean)  # Format 2 stored only the mean.
-
-
-def add_evaluation_ranges(job: Job, version: Version, scalars: dict[str, float]) -> None:
-    """Call before one box's `scalars` enter the version's means."""
-    for name in filter(scalars.__contains__, job.scalars):
-        previous, value = get_evaluation_range(version, name), scalars[name]
-        version.evaluation_ranges[name] = ValueRange(
-            previous.count + 1, min(previous.minimum, value), max(previous.maximum, value)
-        )
 
 
 def allows_site_mean(box: Box) -> bool:

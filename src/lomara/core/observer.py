@@ -1,6 +1,6 @@
 """Notifications of state changes, from which the scheduler maintains its indexes."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from functools import partial
 from typing import Literal
 
@@ -50,6 +50,9 @@ class StateObserver:
 
     def on_job_changed(self, job: Job) -> None:
         """The job was created, sealed or published a round, or changed its demand."""
+
+    def on_evaluations_added(self, job: Job, box_names: Iterable[str]) -> None:
+        """These boxes entered job.pending_evaluations."""
 
     def on_job_removed(self, job: Job) -> None:
         """The job was split or deleted. After a split its leases still run."""

@@ -4,7 +4,6 @@ from lomara.core.blobs import add_blob, discard_blobs, is_referenceable, release
 from lomara.core.changes import apply_due_changes
 from lomara.core.context import Context
 from lomara.core.demand import finish_if_complete, refresh_demand
-from lomara.core.evaluations import forget_evaluated_boxes
 from lomara.core.families import record_affinity
 from lomara.core.limits import find_dominant_box, forget_old_norms
 from lomara.core.members import create_head_rules
@@ -59,7 +58,6 @@ def publish_round(context: Context, report: RoundAggregated) -> None:
         )
         task.versions.append(version)
         task.dominant_box = find_dominant_box(state, sealed, name)
-        forget_evaluated_boxes(state, task, task.versions[-2])
         for site, means in sealed.site_metrics.get(name, {}).items():
             means.version, task.site_metrics[site] = version.number, means
         apply_retention(context, task)
@@ -76,7 +74,7 @@ def publish_round(context: Context, report: RoundAggregated) -> None:
         release_blob(context, blob_id)
     release_blob(context, job.trunk_id)
     job.sealed_round = job.trunk_id = None
-    job.contributors, job.evaluators = set(), set()
+    job.contributors = set()
     job.empty_members = {name: x for name, x in job.empty_members.items() if name in state.boxes}
     if job.measure_affinity and len(job.tasks) > 1:
         _record_summary(state, job, sealed)

@@ -12,7 +12,6 @@ from lomara.core.comparison import (
     list_common_names,
     list_paired_names,
 )
-from lomara.core.evaluations import is_final
 from lomara.core.panels import list_lacking_members
 from lomara.core.state import ClusterState, Ranking, Task, Version
 from lomara.protocol.tasks import TaskSpec
@@ -37,7 +36,7 @@ def record_ranking(task: Task, spec: TaskSpec) -> None:
 
 def is_open(task: Task, version: Version) -> bool:
     """Whether the version may get further results."""
-    return not is_final(task, version)
+    return version.number in task.open_evaluations
 
 
 class _Comparator:

@@ -56,6 +56,7 @@ def release_version(context: Context, version: Version) -> None:
     release_blob(context, version.manifest_id)
     version.model_id = version.manifest_id = None
     version.site_evaluations, version.lost_rankings = {}, ()
+    version.reserved_means = []
     _delete_results(version)
 
 

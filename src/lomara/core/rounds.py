@@ -171,7 +171,7 @@ def _abort_round(context: Context, job: Job) -> None:
             context.state.time < lease.start_time + (other.spec.abort_seconds or math.inf)
             for other in list_sibling_jobs(context.state, lease, job)
         )
-        if lease.is_interruptible and lease.decision == "open" and not is_needed:
+        if lease.train and lease.is_interruptible and lease.decision == "open" and not is_needed:
             revoke_lease(context, lease)
     context.observer.on_job_changed(job)
 

@@ -3,10 +3,9 @@
 from msgspec.structs import replace
 
 from lomara.core.context import Context
-from lomara.core.evaluation_pools import record_cancelled_lease
-from lomara.core.leases import cancel_evaluation, get_lease_jobs, revoke_lease
+from lomara.core.leases import get_lease_tasks, revoke_lease
 from lomara.core.site_state import get_record_key
-from lomara.core.state import Box, ClusterState, Job, Lease
+from lomara.core.state import Box, ClusterState, Lease
 from lomara.core.task_records import get_lease_record
 from lomara.protocol.box import Capacity
 from lomara.protocol.eligibility import get_bundle_key, is_withdrawn
@@ -46,14 +45,12 @@ def set_site_rules(context: Context, site: str, rules: SiteRules) -> None:
             set_declared_capacity(state, box, get_declared_capacity(box))
             for lease in list(box.leases.values()):
                 if lease.is_interruptible and _is_forbidden(state, box, lease):
-                    record_cancelled_lease(state, lease)
-                    cancel_evaluation(context, lease)
                     revoke_lease(context, lease)
             context.observer.on_box_changed(box)
 
 
-def _is_lease_withdrawn(state: ClusterState, capacity: Capacity, lease: Lease, job: Job) -> bool:
-    """After a split or a deletion, the lease has tasks that `job` lacks. Their records remain."""
+def _is_lease_withdrawn(state: ClusterState, capacity: Capacity, lease: Lease) -> bool:
+    """The lease's tasks may have been deleted, but their records remain."""
     return any(
         is_withdrawn(capacity, [records[-1].spec.tenant], [name])
         for name, task_id in lease.task_keys
@@ -65,11 +62,11 @@ def _is_forbidden(state: ClusterState, box: Box, lease: Lease) -> bool:
     rules = get_site_rules(state, box.site)
     if rules.is_paused or rules.is_outside_hours:
         return True
-    for job in get_lease_jobs(state, lease):
-        if _is_lease_withdrawn(state, box.capacity, lease, job):
+    for task in get_lease_tasks(state, lease):
+        if _is_lease_withdrawn(state, box.capacity, lease):
             return True
         if lease.decision == "open":
-            bundle = get_lease_record(state, lease, state.tasks[job.tasks[0]]).spec.bundle
+            bundle = get_lease_record(state, lease, task).spec.bundle
             if bundle is not None and bundle not in rules.approvals:
                 return True
     return False

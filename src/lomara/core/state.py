@@ -7,6 +7,12 @@ from typing import Literal
 
 from msgspec import Struct, field
 
+from lomara.core.evaluation_state import (
+    EvaluationRetry,
+    OpenEvaluation,
+    PendingEvaluation,
+    ReservedMean,
+)
 from lomara.core.norm_sample import NormSample
 from lomara.core.site_state import Bundle, TaskRecord
 from lomara.protocol.api import DominantBox, ErrorSource, Split, TaskChange
@@ -28,9 +34,7 @@ LOST_DIGEST = "0" * 32
 # Slices are floats, so their sum may exceed a capacity by this relative rounding error.
 CAPACITY_TOLERANCE = 1e-9
 
-# The kind of lease that a job accepts now. "evaluate" follows max_versions.
-JobDemand = Literal["train", "evaluate", "none"]
-PoolStatus = Literal["leased", "reported", "failed"]
+JobDemand = Literal["train", "none"]  # Whether a job accepts a training lease now.
 TaskKey = tuple[str, str]  # The name and the ID. A lease outlives its tasks, and a name is reused.
 
 
@@ -51,8 +55,7 @@ class Lease(Record):
     deadline: float
     upload_worker: str
     upload_bytes: int
-    train: bool
-    evaluate: bool
+    train: bool  # Otherwise it evaluates one version of one task.
     measure_affinity: bool
     holding: bool = True  # It holds capacity on the box until the box confirms a release.
     running: bool = True  # It is holding, not revoked, and its box is online.
@@ -153,14 +156,6 @@ class Mean(Record):
     non_finite_count: int = 0  # Of the reports that the mean omits.
 
 
-class ValueRange(Record):
-    """The finite values of one metric in a version's evaluations."""
-
-    count: int
-    minimum: float
-    maximum: float
-
-
 class SiteMeans(Record):
     means: dict[str, Mean]
     report_count: int = 0
@@ -218,7 +213,7 @@ class Job(Struct):
     open_round: Round
     sealed_round: Round | None = None
     demand: JobDemand = "none"
-    # A box may be leased unless it is in `leases` or `excluded_boxes`.
+    # A box may train unless it is in `leases` or `contributors`.
     leases: dict[str, str] = {}  # Lease ID by box name, in grant order.
     contributors: set[str] = set()  # Boxes with an update of the latest model. Never iterated.
     optimizer_state_id: str | None = None
@@ -232,20 +227,15 @@ class Job(Struct):
     norm_rejections: dict[str, NormRejection] = {}  # By box name, oldest first.
     task_ids: tuple[str, ...] = ()  # One per task. Empty in a job stored without them.
     demand_time: float = 0.0  # When `demand` last changed.
-    evaluators: set[str] = set()  # Boxes that evaluate the latest model no more. Never iterated.
     # After a split before version 1, until that version: the model whose trunk boxes have trained.
     trunk_id: str | None = None
     # Those whose last update was rejected as invalid. Never iterated.
     invalid_boxes: set[str] = set()
     # By box name: the members of which its last merged update had no samples.
     empty_members: dict[str, tuple[str, ...]] = {}
-    # Those whose last lease with `evaluate` lacked a member's result. Never iterated.
-    failed_evaluators: set[str] = set()
-
-    @property
-    def excluded_boxes(self) -> set[str]:
-        """The boxes that have already done what `demand` asks for."""
-        return self.evaluators if self.demand == "evaluate" else self.contributors
+    # By box name: the evaluations that it may be leased, in order. No list is empty.
+    pending_evaluations: dict[str, list[PendingEvaluation]] = {}
+    evaluation_review_time: float | None = 0.0  # When those are recomputed. None: not by time.
 
 
 class BoxResult(Record):
@@ -290,6 +280,7 @@ class Version(Struct):
     metrics: dict[str, Mean] = {}  # From the training of the updates in this version.
     evaluation: dict[str, Mean] = {}  # From held-out data.
     evaluation_count: int = 0
+    reserved_means: list[ReservedMean] = []  # Deleted with the model.
     is_pinned: bool = False
     publish_wall_time: float | None = None
     site_evaluations: dict[str, SiteMeans] = {}  # Deleted with the model.
@@ -297,40 +288,7 @@ class Version(Struct):
     has_deleted_results: bool = False  # `evaluation` has boxes that `results` does not list.
     site_metrics: dict[str, SiteMeans] = {}  # The parts of `metrics`. Deleted likewise.
     lost_rankings: tuple["Ranking", ...] = ()  # Those by which another version has proved better.
-    evaluating_boxes: set[str] = set()  # Those with a lease that may still report. Never iterated.
-    evaluated_boxes: set[str] = set()  # Those in `evaluation`, until no further one can report.
-    evaluation_ranges: dict[str, ValueRange] = {}
-    pooled_counts: dict[str, int] = {}  # The results that gateways will report, by pool ID.
-    is_fully_evaluated: bool = False  # It has reached an evaluation_box_count of its job.
-    # The evaluating_boxes whose pool has fewer than min_sum_size boxes so far. Never iterated.
-    undersized_pool_boxes: set[str] = set()
     has_earlier_evaluations: bool = False  # Counted or pending when the settings changed.
-    # The evaluating_boxes that were leased afterwards, for another member. Never iterated.
-    ignored_boxes: set[str] = set()
-    # By pool ID and box. A lease with a lower sequence had other settings, and does not count.
-    min_sequences: dict[str, dict[str, int]] = {}
-    # By pool ID: leases ended by a revocation or a site rule. A gateway may hold their results.
-    cancelled_leases: dict[str, tuple[str, ...]] = {}
-    # Of its evaluations, if the task's settings have changed since. 0: no limit. None: the task's.
-    max_sample_count: int | None = None
-
-    @property
-    def pending_count(self) -> int:
-        """The evaluations that are leased, or that wait at gateways."""
-        return len(self.evaluating_boxes) + sum(self.pooled_counts.values())
-
-
-class EvaluationPool(Struct):
-    """The boxes of a site with min_sum_size that evaluate one model, and are not yet counted."""
-
-    id: str
-    site: str
-    task_keys: tuple[TaskKey, ...]
-    version: int
-    boxes: dict[str, PoolStatus] = {}
-    report_time: float = 0.0  # When a box last became "reported".
-    due_time: float | None = None
-    is_incomplete: bool = False  # It was once due, and no gateway had all its results.
 
 
 class Ranking(Struct, frozen=True):
@@ -356,6 +314,8 @@ class Task(Struct):
     job: str
     submit_time: float
     versions: list[Version]  # The most recent records, in order.
+    open_evaluations: dict[int, OpenEvaluation] = {}  # By version number. Each keeps its model.
+    evaluation_retries: dict[str, EvaluationRetry] = {}  # By box name, the most recent last.
     running_count: int = 0
     acknowledged_count: int = 0
     site_update_counts: dict[str, int] = {}
@@ -476,8 +436,6 @@ class ClusterState(Struct):
     gateway_sites: dict[str, int] = {}
     refusals: dict[str, Refusal] = {}  # The latest ones in order, by request ID.
     refusal_horizons: dict[str, float] = {}  # The time of each caller's last forgotten refusal.
-    evaluation_pools: dict[str, EvaluationPool] = {}  # By ID.
-    pool_review_time: float = 0.0  # Of their next review.
     receipt_archives: dict[str, ReceiptArchive] = {}  # By box name, also of removed boxes.
     unarchived_sequence_floor: int = 0  # The sequence_floor of the boxes that format 2 removed.
     # The epoch and the time of each state from which a forced recovery continued.

@@ -17,7 +17,7 @@ from lomara.core.families import (
     validate_family_member,
 )
 from lomara.core.jobs import create_job, remove_job, sort_by_submission, split_job
-from lomara.core.leases import cancel_evaluation, get_job_leases, get_lease_jobs, revoke_lease
+from lomara.core.leases import get_job_leases, get_lease_jobs, revoke_lease
 from lomara.core.retention import list_versions, release_version
 from lomara.core.rounds import advance_round
 from lomara.core.splits import record_split
@@ -135,7 +135,6 @@ def start_complete_family(context: Context, family: str) -> None:
 
 def _revoke_leases(context: Context, job: Job) -> None:
     for lease in get_job_leases(context.state, job):
-        cancel_evaluation(context, lease)
         revoke_lease(context, lease)
 
 

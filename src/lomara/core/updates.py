@@ -1,12 +1,10 @@
-"""Commit of updates and evaluations."""
+"""Commit of updates."""
 
 from lomara.core.blobs import add_blob, discard_blobs, is_referenceable
 from lomara.core.context import Context
 from lomara.core.demand import get_latest_version, get_open_version
 from lomara.core.empty_updates import refuse_empty_updates
 from lomara.core.error_counts import record_error
-from lomara.core.evaluation_pools import remove_pooled_box
-from lomara.core.evaluations import add_evaluation
 from lomara.core.leases import (
     count_error,
     decide_lease,
@@ -30,7 +28,7 @@ from lomara.core.metrics import (
 from lomara.core.rounds import advance_round
 from lomara.core.state import ClusterState, Job, Lease, ManifestEntry, Round, Sum
 from lomara.core.task_records import get_lease_record, record_update
-from lomara.protocol.box import Evaluation, Rejection
+from lomara.protocol.box import Rejection
 from lomara.protocol.gateways import is_gateway_worker
 from lomara.protocol.identifiers import UNASSIGNED_TASK_ID
 from lomara.protocol.link import (
@@ -256,12 +254,3 @@ def resolve_update(context: Context, worker_name: str, lease_id: str) -> None:
             revoke_lease(context, lease)
     if answer := get_answer(state, lease_id):
         context.orders[worker_name].append(AnswerBox(answer))
-
-
-def record_evaluation(context: Context, evaluation: Evaluation) -> None:
-    state = context.state
-    lease = find_lease(state, evaluation.lease)
-    if lease is None or not lease.evaluate:
-        return
-    add_evaluation(context, lease, get_lease_jobs(state, lease), evaluation)
-    remove_pooled_box(context, lease)

@@ -1,6 +1,5 @@
 """What the parts of a gateway's worker share, and the reports that may leave the site."""
 
-import secrets
 from collections.abc import Callable
 
 from msgspec.structs import replace
@@ -11,15 +10,13 @@ from lomara.aggregator.link import LinkListener, LinkSettings
 from lomara.aggregator.tickets import Ticket, decode_site_ticket
 from lomara.gateway.central import CentralClient
 from lomara.gateway.evaluations import HeldEvaluations
-from lomara.gateway.forwarding import EvaluationForwarder
 from lomara.gateway.models import ModelCache
 from lomara.gateway.policy import GatewayDirectory, GatewayPolicy
-from lomara.gateway.saved_evaluations import PoolSaver
 from lomara.protocol import link
-from lomara.protocol.box import Evaluation, Release, Resolve
+from lomara.protocol.box import Evaluation, Resolve
 from lomara.protocol.clock import ClusterClock
 from lomara.protocol.gateway_api import GatewaySettings
-from lomara.protocol.gateways import MAX_HOLD_SECONDS, get_gateway_node_name
+from lomara.protocol.gateways import get_gateway_node_name
 from lomara.security.profile import load_profile
 from lomara.storage.memory_cache import MemoryCache
 
@@ -63,17 +60,7 @@ class GatewayContext(IngestContext):
         self.models = ModelCache(
             directory.model_directory, self.buffers, self.memory_cache, self.central
         )
-        self.evaluations = HeldEvaluations(policy.min_sum_size, self.link.send_report)
-        self.pool_saver = PoolSaver(directory.get_held_directory(index), self.evaluations)
-        peer_context = credentials.create_client_context()
-        peer_context.load_verify_locations(cadata=settings.client_authority)
-        self.forwarder = EvaluationForwarder(
-            self.worker_name, self.site, self.evaluations, self.pool_saver, peer_context
-        )
-        self._evaluating_tickets: dict[str, Ticket] = {}  # By lease ID.
-        self._evaluated_deadlines: dict[str, float] = {}  # Likewise, to ignore repetitions.
-        if policy.min_sum_size > 1:
-            self.evaluation_scope = secrets.token_hex(16)
+        self.evaluations = HeldEvaluations(policy.min_sum_size)
         self.is_update_held: Callable[[str], bool] = lambda lease_id: False
         self._ticket_key = settings.ticket_key
 
@@ -85,26 +72,7 @@ class GatewayContext(IngestContext):
         return ticket
 
     def issue_ticket(self, ticket: Ticket, order: link.LeaseOrder) -> str:
-        if (
-            order.evaluate
-            and self.policy.min_sum_size > 1
-            and ticket.lease not in self._evaluated_deadlines
-            and ticket.deadline >= self._get_min_deadline()
-        ):
-            self._evaluating_tickets[ticket.lease] = replace(ticket, text=order.ticket)
         return order.ticket
-
-    def _get_min_deadline(self) -> float:
-        return self.link.get_cluster_time() - MAX_HOLD_SECONDS
-
-    def forget_expired_tickets(self) -> None:
-        min_deadline = self._get_min_deadline()
-        self._evaluating_tickets = {
-            key: x for key, x in self._evaluating_tickets.items() if x.deadline >= min_deadline
-        }
-        self._evaluated_deadlines = {
-            key: x for key, x in self._evaluated_deadlines.items() if x >= min_deadline
-        }
 
     async def load_model(self, ticket: Ticket) -> memoryview:
         return await self.models.load_model(ticket)
@@ -116,13 +84,10 @@ class GatewayContext(IngestContext):
             if isinstance(message, Resolve) and self.is_update_held(message.lease):
                 return
             if isinstance(message, Evaluation) and self.policy.min_sum_size > 1:
-                if ticket := self._evaluating_tickets.pop(message.lease, None):
-                    self._evaluated_deadlines[ticket.lease] = ticket.deadline
-                    self.evaluations.add_evaluation(ticket, message)
-                self.link.acknowledge_evaluation(message.lease)
-                return
-            if isinstance(message, Release) and message.lease in self._evaluated_deadlines:
-                report = link.BoxSent(message, is_evaluation_held=True)
+                if not any(message.scalars.values()):
+                    return  # The release then counts as a failure.
+                self.evaluations.add_evaluation(message)
+                report = link.EvaluationHeld(message.lease)
         elif isinstance(report, link.UpdateRejected) and self.policy.min_sum_size > 1:
             message_text = "the site's gateway rejected the update; its box's log has the reason"
             excess = report.excess and replace(report.excess, norm=None)

@@ -28,7 +28,6 @@ _RECORD_SUFFIX = ".json"
 _DATA_SUFFIX = ".update"
 _MEMBERS_SUFFIX = ".members"
 _COPY_SUFFIX = ".copy"
-EVALUATIONS_SUFFIX = ".evaluations"  # The files of PoolSaver.
 
 
 class UpdateRecord(msgspec.Struct):
@@ -133,9 +132,8 @@ class HeldUpdates:
     def load(self) -> tuple[dict[str, tuple[UpdateRecord, Path]], list[list[str]]]:
         """Return the updates by lease ID, and the members of the sums that may have been sent.
 
-        Every other file, except evaluations, is deleted. So are all updates if a sum's members
-        cannot be read, and those of overlapping records: a save that failed can leave one, and
-        either may be sent.
+        Every other file is deleted. So are all updates if a sum's members cannot be read, and those
+        of overlapping records: a save that failed can leave one, and either may be sent.
         """
         updates, groups, used_paths = {}, [], set()
         for path in self._directory.glob(f"*{_RECORD_SUFFIX}"):
@@ -163,7 +161,6 @@ class HeldUpdates:
             self.delete_update(lease_id)
             del updates[lease_id]
         groups = [group for group in groups if ambiguous_ids.isdisjoint(group)]
-        used_paths.update(self._directory.glob(f"*{EVALUATIONS_SUFFIX}"))
         for path in set(self._directory.iterdir()) - used_paths:
             path.unlink()
         return updates, groups

@@ -159,14 +159,14 @@ def pool_updates(
 
 def pool_evaluations(
     evaluations: Sequence[Evaluation],
-    max_sample_counts: dict[str, int],
+    max_sample_count: int | None,
     names: Iterable[str],
     min_box_count: int,
 ) -> list[Evaluation]:
     """Like pool_updates, for distinct boxes. Each keeps its markers of non-finite `names`."""
 
     def get_weight(evaluation: Evaluation, task: str) -> float:
-        return min(evaluation.get_sample_count(task), max_sample_counts.get(task, 0))
+        return min(evaluation.get_sample_count(task), max_sample_count or math.inf)
 
     pooled = _pool_scalars(
         [(x.scalars, partial(get_weight, x)) for x in evaluations], names, min_box_count

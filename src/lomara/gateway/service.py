@@ -11,7 +11,6 @@ from msgspec.structs import replace
 from lomara.agent.connector import Connector
 from lomara.agent.site.egress import EgressLog
 from lomara.agent.site.identity import follow_coordinators, load_or_enrol, maintain_certificate
-from lomara.aggregator.draining import DRAIN_TIMEOUT_SECONDS
 from lomara.gateway.policy import GatewayDirectory, GatewayPolicy, find_source_host
 from lomara.gateway.worker import fetch_settings
 from lomara.protocol.errors import LomaraError
@@ -28,7 +27,7 @@ from lomara.transport.listener import find_listen_error
 
 logger = logging.getLogger(__name__)
 
-STOP_TIMEOUT_SECONDS = DRAIN_TIMEOUT_SECONDS + 3.0
+STOP_TIMEOUT_SECONDS = 3.0
 
 
 async def run_gateway(policy: GatewayPolicy, token: str | None, name: str | None) -> None:

@@ -3,7 +3,6 @@
 import argparse
 import asyncio
 import logging
-import time
 from contextlib import AsyncExitStack
 from functools import partial
 from pathlib import Path
@@ -11,9 +10,9 @@ from pathlib import Path
 from lomara.agent.connector import Connector
 from lomara.agent.site.egress import EgressLog
 from lomara.aggregator.access import Peer
-from lomara.aggregator.draining import drain_worker
 from lomara.aggregator.ingest import IngestWorker, ListenSettings
 from lomara.gateway.context import UPLOAD_MEMORY_SHARE, GatewayContext
+from lomara.gateway.evaluations import MeanReporter
 from lomara.gateway.held import HeldUpdates
 from lomara.gateway.policy import GatewayDirectory, GatewayPolicy
 from lomara.gateway.reachability import watch_coordinators, watch_workers
@@ -31,14 +30,12 @@ from lomara.security.profile import load_profile
 from lomara.storage.disk_threads import DiskThreads
 from lomara.storage.spool import Spool
 from lomara.transport.connection import Connection
-from lomara.transport.messages import PutEvaluations, ServerRequest, Stored
+from lomara.transport.messages import EvaluationsTaken, ServerRequest, TakeEvaluations
 
 logger = logging.getLogger(__name__)
 
 _SETTINGS_RETRY_SECONDS = 1.0
 _SYNC_INTERVAL_SECONDS = 1.0
-# Real seconds.
-_PROBE_VALIDITY_SECONDS = 1.0  # Evaluations follow the answer to another worker's probe.
 
 
 class GatewayWorker(IngestWorker[GatewayContext, GatewaySumWriter]):
@@ -53,7 +50,6 @@ class GatewayWorker(IngestWorker[GatewayContext, GatewaySumWriter]):
         context = GatewayContext(policy, directory, settings, self, index)
         self._credentials = directory.credentials
         self._index = index
-        self._probe_expiry_time = 0.0  # Monotonic.
         self._held = HeldUpdates(directory.get_held_directory(index))
         self._sync_thread = DiskThreads("sync", 1)
         self._egress_log = EgressLog(directory.get_egress_log_path(f"worker-{index}"))
@@ -83,6 +79,11 @@ class GatewayWorker(IngestWorker[GatewayContext, GatewaySumWriter]):
         )
         ssl_context = directory.credentials.create_server_context()
         listen = ListenSettings(policy.listen_host, ports[0], ports[1], ssl_context)
+        peer_context = directory.credentials.create_client_context()
+        peer_context.load_verify_locations(cadata=settings.client_authority)
+        self._means = MeanReporter(
+            bulk_address, context.evaluations, peer_context, context.link.send_report
+        )
         sums = GatewaySumWriter(context, self._held, self._egress_log)
         super().__init__(context, info, listen, spool, sums)
 
@@ -94,52 +95,27 @@ class GatewayWorker(IngestWorker[GatewayContext, GatewaySumWriter]):
             self._sync_thread.close,
             context.models.close,
             context.central.close,
-            context.forwarder.close,
+            self._means.close,
         ):
             stack.callback(close)
-        context.pool_saver.restore_pools(context.decode_ticket)
-        stack.push_async_callback(context.pool_saver.close)
         await self._restore_updates()
-        context.tasks.start(context.pool_saver.run_saves())
-        context.tasks.start(context.pool_saver.run_deletions())
         context.tasks.start(self._sync_held_updates())
-        context.tasks.start(context.forwarder.run(lambda: context.directory.gateways))
         context.tasks.start(watch_workers(context, self._find_write_error))
         if self._index == 0:  # The workers share the saved profile.
             context.tasks.start(watch_coordinators(context, self._credentials))
 
-    async def drain(self) -> None:
-        context = self._context
-        context.forwarder.is_stopping = True
-        context.evaluations.set_due_evaluations(())  # The next process reports them.
-        await drain_worker(
-            self._control,
-            context.link,
-            lambda now: context.forwarder.is_sending or now < self._probe_expiry_time,
-        )
-
     async def handle_server_request(
         self, connection: Connection, peer: Peer, request: ServerRequest
     ) -> None:
-        if not isinstance(request, PutEvaluations):
+        if not isinstance(request, TakeEvaluations):
             return await super().handle_server_request(connection, peer, request)
         context = self._context
         context.access.check_role(peer, "gateway")
         if peer.identity is None or peer.identity.scope != context.site:
             raise LomaraError("forbidden", f"expected a gateway of {context.site}")
-        if request.evaluations:
-            ticket = context.decode_ticket(request.ticket)
-            context.evaluations.add_to_pool(ticket, request.task, request.evaluations)
-        elif context.forwarder.is_stopping:
-            raise LomaraError("unavailable", f"worker {context.worker_name} is stopping")
-        else:
-            self._probe_expiry_time = time.monotonic() + _PROBE_VALIDITY_SECONDS
-        return connection.send_header(Stored())
-
-    def on_link_opened(self, is_new_session: bool) -> None:
-        super().on_link_opened(is_new_session)
-        if is_new_session:
-            self._context.evaluations.record_new_session()
+        return connection.send_header(
+            EvaluationsTaken(context.evaluations.take_evaluations(request))
+        )
 
     def on_order(self, order: link.Order) -> None:
         match order:
@@ -147,8 +123,8 @@ class GatewayWorker(IngestWorker[GatewayContext, GatewaySumWriter]):
                 self._sums.record_reservation(order)
             case link.RoundDeadlines():
                 self._sums.set_deadlines(order)
-                if not self._context.forwarder.is_stopping:
-                    self._context.evaluations.set_due_evaluations(order.due_evaluations)
+            case link.PoolEvaluations():
+                self._context.tasks.start(self._means.report_mean(order))
             case link.GrantLeases():
                 self._sums.withdraw_superseded_updates(order)
                 super().on_order(order)
@@ -163,7 +139,6 @@ class GatewayWorker(IngestWorker[GatewayContext, GatewaySumWriter]):
 
     async def maintain(self) -> None:
         context = self._context
-        context.forget_expired_tickets()
         if context.link.has_quorum:
             self._sums.review_updates()
             try:

@@ -39,7 +39,6 @@ from lomara.leadership.explanations import explain_share
 from lomara.leadership.formats import convert_to_stored_form, decode_snapshot, encode_snapshot
 from lomara.leadership.gateways import (
     create_round_deadlines,
-    list_unticketed_leases,
 )
 from lomara.leadership.grants import GrantWriter
 from lomara.leadership.health import HealthMonitor
@@ -254,8 +253,6 @@ class Controller:
         self.health.record_reports(frame.reports)
         logged_reports = [x for x in frame.reports if type(x) not in _UNLOGGED_REPORT_TYPES]
         self.apply(ApplyReports(worker_name, session, frame.sequence, logged_reports))
-        if worker.info.min_sum_size > 1:
-            self._granted += list_unticketed_leases(self.state, logged_reports)
         for report in [report for report in frame.reports if type(report) in _SOFT_REPORT_TYPES]:
             if isinstance(report, OrderFailed):
                 self._dispatcher.record_failure(worker_name, report)
@@ -290,7 +287,12 @@ class Controller:
         return self._pools.choose_successor(self.state.boxes[lease.box], lease.upload_bytes)
 
     def _choose_upload_worker(self, job: Job, grant: GrantLease) -> str | None:
-        worker_name = self._pools.choose_worker(job, self.state.boxes[grant.box], grant.uplink_mbps)
+        worker_name = self._pools.choose_worker(
+            job,
+            self.state.boxes[grant.box],
+            grant.uplink_mbps,
+            is_training=grant.evaluation is None,
+        )
         if worker_name is None:
             self._allocator.record_refusal(job.name)
         else:

@@ -73,7 +73,7 @@ def _is_failing(job: JobState) -> bool:
 def _describe_wait(job: JobState, now: float, status: ShareStatus) -> str:
     """The slots in `status` are one task's part of the job's."""
     core, spec = job.job, job.job.spec
-    used_count = len(core.leases) + len(core.excluded_boxes)
+    used_count = len(core.leases) + len(core.contributors)
     subject = "it" if len(core.tasks) == 1 else "its merged group"
     if is_waiting_for_members(core):
         return describe_incomplete_family(core)
@@ -85,7 +85,7 @@ def _describe_wait(job: JobState, now: float, status: ShareStatus) -> str:
             f"retries it after a growing delay; see the task's errors"
         )
     if core.demand == "none" and spec.max_versions == 0:
-        return "its remaining evaluations are leased"
+        return "it only evaluates, on the boxes of its panel"
     if core.demand == "none":
         return "the next model version is being aggregated"
     if job.lease_count >= (spec.max_leases or math.inf):

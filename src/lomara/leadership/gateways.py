@@ -5,15 +5,14 @@ A gateway is a worker with one site's rights. Its reports are filtered before th
 
 import math
 import sys
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from itertools import islice
 
 from msgspec.structs import replace
 
 from lomara.core.demand import can_publish, get_open_version
-from lomara.core.evaluation_pools import list_due_evaluations
 from lomara.core.rounds import get_end_time, is_abort_due
-from lomara.core.state import ClusterState, Job, Lease
+from lomara.core.state import ClusterState, Job
 from lomara.protocol import link
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.gateways import get_task_key
@@ -94,9 +93,10 @@ def _filter_report(
             return report
         case link.EvaluationsPooled():
             check_leases(*(evaluation.lease for evaluation in report.evaluations))
-            pool = state.evaluation_pools.get(report.pool_id)
-            if pool is None or pool.site == site:
-                return report
+            return report
+        case link.EvaluationHeld(lease_id):
+            check_leases(lease_id)
+            return report
         case link.SumStored() if is_signed(report):
             check_leases(*(update.lease for update in report.updates))
             pooled_norm = report.pooled_norm and _clamp_number(report.pooled_norm)
@@ -122,24 +122,9 @@ def restrict_directory(state: ClusterState, directory: link.Directory, site: str
     )
 
 
-def restrict_deadlines(order: link.RoundDeadlines, site: str) -> link.RoundDeadlines:
-    """Leave out other sites' evaluations."""
-    due = tuple(item for item in order.due_evaluations if item.site == site)
-    return link.RoundDeadlines(order.deadlines, due)
-
-
-def list_unticketed_leases(state: ClusterState, reports: Iterable[link.Report]) -> list[Lease]:
-    """Return the evaluating leases of the boxes that have joined a worker, to be granted again.
-
-    With min_sum_size, a worker can pool an evaluation only if it has seen the lease's ticket.
-    """
-    boxes = (state.boxes.get(x.hello.box) for x in reports if isinstance(x, link.BoxJoined))
-    return [lease for box in boxes if box for lease in box.leases.values() if lease.evaluate]
-
-
 def create_round_deadlines(state: ClusterState) -> link.RoundDeadlines:
     """List the jobs that can still publish an update."""
-    order = link.RoundDeadlines({}, list_due_evaluations(state))
+    order = link.RoundDeadlines({})
     for job in state.jobs.values():
         if can_publish(state, job):
             keys = [get_task_key(name, state.tasks[name].id) for name in job.tasks]

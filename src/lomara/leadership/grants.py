@@ -67,7 +67,7 @@ def _list_markers(specs: list[TaskSpec]) -> tuple[str, ...]:
 
 
 def _get_terms_key(lease: Lease) -> Hashable:
-    return lease.job, lease.task_ids, lease.record_indexes, lease.model_id
+    return lease.job, lease.task_ids, lease.record_indexes, lease.model_id, lease.base_versions
 
 
 def _create_terms(state: ClusterState, lease: Lease) -> LeaseTerms:
@@ -121,12 +121,7 @@ class GrantWriter:
         orders: dict[tuple[str, Hashable], GrantLeases] = {}
         for lease in leases:
             box = state.boxes.get(lease.box)
-            if not lease.running or box is None or box.worker is None:
-                continue
-            # A worker that pools evaluations needs the ticket, which a resumption does not carry.
-            if lease.suspended and not (
-                lease.evaluate and state.workers[box.worker].info.min_sum_size > 1
-            ):
+            if not lease.running or lease.suspended or box is None or box.worker is None:
                 continue
             key = (box.worker, _get_terms_key(lease))
             order = orders.get(key)
@@ -146,7 +141,6 @@ class GrantWriter:
                     lease.deadline,
                     lease.work_fraction,
                     lease.train,
-                    lease.evaluate,
                     lease.measure_affinity,
                     lease.upload_worker,
                     slices=list_changed_slices(box) or None,

@@ -46,18 +46,20 @@ class WorkerPools:
         routers = (self._central_router, *self._site_routers.values())
         return [worker for router in routers for worker in router.pool.values()]
 
-    def choose_worker(self, job: Job, box: Box, uplink_mbps: float) -> str | None:
+    def choose_worker(
+        self, job: Job, box: Box, uplink_mbps: float, is_training: bool = True
+    ) -> str | None:
         """Return None if no worker can take an upload of the job from this box."""
         router = self._find_site_router(box)
-        size, is_required = job.upload_bytes, self._is_gateway_required(box)
+        size, is_required = job.upload_bytes * is_training, self._is_gateway_required(box)
         if router is not None:
-            if is_required and (name := self._find_sum_worker(job, box, router)):
+            if is_required and is_training and (name := self._find_sum_worker(job, box, router)):
                 return name
             is_small = size < MAX_HOME_UPLOAD_BYTES and not is_required
             # Even at a busy home, a small transfer costs less than a handshake elsewhere.
             if is_small and box.worker in router.pool and self._ledger.has_spool(box.worker, size):
                 return box.worker
-            if name := router.choose_worker(job, uplink_mbps):
+            if name := router.choose_worker(job, uplink_mbps, None, is_training):
                 return name
         # The centre is sized for sums, so a busy site queues its own transfers while it has spool.
         names = [x for x in (router.pool if router else ()) if self._ledger.has_spool(x, size)]
@@ -65,7 +67,7 @@ class WorkerPools:
             return min(names, key=self._ledger.get_load)
         if is_required:
             return box.worker  # Its full gateway must not hold back the job at every other site.
-        return self._central_router.choose_worker(job, uplink_mbps, box.worker)
+        return self._central_router.choose_worker(job, uplink_mbps, box.worker, is_training)
 
     def has_credit(self, job: Job) -> bool:
         """Return whether a worker could take an upload of the job from some box."""
@@ -84,7 +86,7 @@ class WorkerPools:
     def _find_sum_worker(self, job: Job, box: Box, router: UploadRouter) -> str | None:
         """Return the worker whose sum needs this update for min_sum_size, whatever its load."""
         state = self._state
-        if len(router.pool) < 2 or job.demand != "train":
+        if len(router.pool) < 2:
             return None
         counts: Counter[str] = Counter()
         for worker in router.pool.values():

@@ -84,13 +84,13 @@ class UploadRouter:
             self._top_workers.clear()
 
     def choose_worker(
-        self, job: Job, uplink_mbps: float, home_worker: str | None = None
+        self, job: Job, uplink_mbps: float, home_worker: str | None = None, is_training: bool = True
     ) -> str | None:
         """Return None if no worker of the pool can take this upload of the job."""
         pool = self.pool
         if not pool:
             return None
-        size = job.upload_bytes if job.demand == "train" else 0
+        size = job.upload_bytes if is_training else 0
         cluster_seconds = job.spec.train_seconds + size / (uplink_mbps * BYTES_PER_MEGABIT)
         light_bytes = MIN_LOAD_BYTES_PER_SECOND * self._state.clock.to_real_seconds(cluster_seconds)
         # A round's first grants find no lease, so the last round measures the job too.

@@ -131,7 +131,7 @@ class Release(Message, tag="release", forbid_unknown_fields=True):
 
 
 class Evaluation(Message, tag="evaluation", forbid_unknown_fields=True, omit_defaults=True):
-    """Scalars of the lease's base version on held-out data. Sent before the Release."""
+    """An evaluation lease's result: scalars on held-out data. Sent once, before the Release."""
 
     lease: LeaseId
     sample_count: PositiveInt
@@ -182,7 +182,7 @@ class Grant(Message, tag="grant"):
     train_seconds: float  # Expected on a box of median speed, after work_fraction.
     work_fraction: float
     train: bool
-    evaluate: bool
+    evaluate: bool  # The opposite of `train`.
     measure_affinity: bool
     model_digest: str
     model_size: int
@@ -247,21 +247,5 @@ class NoAnswer(Message, tag="no_answer", omit_defaults=True):
     is_forgotten: bool = False  # The lease is decided, but its answer is no longer known.
 
 
-class EvaluationReceipt(Message, tag="evaluation_receipt"):
-    """The evaluation needs no repetition. Sent only on a connection with an evaluation scope."""
-
-    lease: str
-
-
 BoxMessage = Hello | Heartbeat | Release | Evaluation | Resolve
-WorkerMessage = (
-    Welcome
-    | Heartbeat
-    | Grant
-    | SetSlices
-    | Revoke
-    | Receipt
-    | Rejection
-    | NoAnswer
-    | EvaluationReceipt
-)
+WorkerMessage = Welcome | Heartbeat | Grant | SetSlices | Revoke | Receipt | Rejection | NoAnswer

@@ -5,8 +5,6 @@ from collections import defaultdict
 from collections.abc import Iterable
 
 from lomara.protocol.box import SiteGateways
-from lomara.protocol.identifiers import get_history_id
-from lomara.protocol.values import parse_lease_id
 
 # Cluster seconds. A gateway's policy may hold an update this long at most.
 MAX_HOLD_SECONDS = 600.0
@@ -57,11 +55,6 @@ def is_gateway_worker(worker_name: str) -> bool:
 def get_worker_protocol_name(worker_index: int) -> str:
     """Return the ALPN name that selects a worker's bulk port on its node's shared port."""
     return f"lomara-worker-{worker_index}."
-
-
-def get_pool_id(site: str, task_key: str, version: int, lease_id: str) -> str:
-    """Identify the evaluations that may share a mean, whichever job their leases are of."""
-    return f"{site} {task_key} {version} {get_history_id(parse_lease_id(lease_id)[1])}"
 
 
 def get_task_key(task: str, task_id: str) -> str:

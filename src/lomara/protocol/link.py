@@ -90,8 +90,6 @@ class BoxSent(Tagged):
     """A message whose lease the worker has checked to be the sending box's own."""
 
     message: Release | Evaluation | Resolve
-    # With a Release: a gateway with min_sum_size has taken the lease's evaluation.
-    is_evaluation_held: bool = False
 
 
 class MemberWeight(Record):
@@ -157,10 +155,17 @@ class ReserveMembers(Tagged):
     may_defer: bool = False  # The sum can still take further members.
 
 
-class EvaluationsPooled(Tagged):
-    """A gateway's answer to DueEvaluations. Each scalar is the mean of the boxes that have it."""
+class EvaluationHeld(Tagged):
+    """A gateway with min_sum_size has the lease's evaluation, and withholds its values."""
 
-    pool_id: str
+    lease: LeaseId
+
+
+class EvaluationsPooled(Tagged):
+    """The reply to PoolEvaluations. Each scalar is the mean of the boxes that have it."""
+
+    task: str
+    version: int
     evaluations: list[Evaluation]
 
 
@@ -250,6 +255,7 @@ Report = (
     | BoxSent
     | SumStored
     | ReserveMembers
+    | EvaluationHeld
     | EvaluationsPooled
     | UpdateRejected
     | SumsCompacted
@@ -322,8 +328,7 @@ class LeaseOrder(Record):
     uplink_mbps: float
     deadline: float  # Cluster time.
     work_fraction: float
-    train: bool
-    evaluate: bool
+    train: bool  # Otherwise it evaluates.
     measure_affinity: bool
     upload_worker: str
     slices: Slices | None = None  # The box's changed slices.
@@ -393,14 +398,15 @@ class CheckHeldUpdate(Tagged):
     lease: str
 
 
-class DueEvaluations(Record):
-    """The worker that holds the evaluations of required_boxes reports all it has of `boxes`."""
+class PoolEvaluations(Tagged):
+    """Take these held evaluations from the site's workers, and report EvaluationsPooled."""
 
-    pool_id: str
-    site: str
-    boxes: list[str]
-    required_boxes: list[str]
-    cancelled_leases: tuple[str, ...] = ()  # Their evaluations enter no mean.
+    task: str
+    version: int
+    leases: dict[str, list[str]]  # By the bulk address of the worker that holds them.
+    scalars: tuple[str, ...]
+    max_sample_count: int | None
+    min_sum_size: int  # The greatest of the site's gateways.
 
 
 class RoundDeadline(Record):
@@ -418,7 +424,6 @@ class RoundDeadlines(Tagged):
     """Sent to gateways on every link, and whenever a deadline changes."""
 
     deadlines: dict[str, RoundDeadline]  # By get_task_key. An absent task takes no update.
-    due_evaluations: tuple[DueEvaluations, ...] = ()
 
 
 class SumInput(Record):
@@ -523,6 +528,7 @@ Order = (
     | SumVerdict
     | MembersReserved
     | CheckHeldUpdate
+    | PoolEvaluations
     | RoundDeadlines
     | AccumulateSums
     | CompactSums
@@ -560,8 +566,7 @@ class OrderFrame(Record):
     """Every frame of the leader.
 
     When `session` differs from the worker's, the old session has ended: the worker closes its box
-    connections, drops its unconfirmed reports except evaluations, and restarts at sequence 1. Its
-    uploads continue.
+    connections, drops its unconfirmed reports, and restarts at sequence 1. Its uploads continue.
     """
 
     session: str

@@ -248,7 +248,7 @@ def _list_late_leases(
             slot_count = job.count_lease_slots(box.capacity)
             leases.append(LateLease(job, box, slot_count, seconds, end_time))
     if now + job.lease_seconds < job.finish_time:  # Its other boxes may yet suffice.
-        used_count = len(job.job.excluded_boxes) + len(job.job.leases) + step * len(leases)
+        used_count = len(job.job.contributors) + len(job.job.leases) + step * len(leases)
         left_seconds = (job.supply.box_count - used_count) * job.lease_seconds
         if left_seconds * job.supply.slots_per_lease > _count_missing_seconds(job, now):
             return []

@@ -1,16 +1,17 @@
 """The decision for one box: which leases run on it now, and with which slices."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from operator import attrgetter
 
 import numpy as np
 
 from lomara.core.commands import ChangeSlices, DelayRound, GrantLease, PreemptLease
-from lomara.core.state import CAPACITY_TOLERANCE
+from lomara.core.state import CAPACITY_TOLERANCE, ClusterState
 from lomara.scheduling import policy
 from lomara.scheduling.displacement import Displacement, get_value, is_excess
 from lomara.scheduling.estimates import expire_estimates
+from lomara.scheduling.evaluations import create_evaluation_offers
 from lomara.scheduling.fleet import BoxState
 from lomara.scheduling.idle_slots import keep_slot_idle
 from lomara.scheduling.jobs import JobState
@@ -30,8 +31,13 @@ _FLOOR_VALUE = FLOOR_PRIORITY / math.e
 class Dispatcher:
     """Valid for one list of jobs."""
 
-    def __init__(self, jobs: Sequence[JobState]) -> None:
+    def __init__(
+        self, state: ClusterState, jobs: Sequence[JobState], all_jobs: Mapping[str, JobState]
+    ) -> None:
+        """`all_jobs` also has the finished ones, whose last versions may await evaluations."""
+        self._state = state
         self._jobs = jobs
+        self._all_jobs = all_jobs
         self._jobs_by_name = {job.job.name: job for job in jobs}
         self.preferences = Preferences(jobs)
         self._priorities = np.zeros(len(jobs))  # 0 for a job that takes no lease now.
@@ -48,11 +54,8 @@ class Dispatcher:
         if job.index < 0:
             return
         update_priority(job, now)
-        count, core = job.lease_count, job.job
-        is_open = count < job.server_lease_count and count < (core.spec.max_leases or math.inf)
-        is_open = is_open and core.demand != "none" and not job.is_deferred
-        job.is_below_limits = is_open
-        is_open = is_open and (count < job.paced_lease_count or job.is_round_late(now))
+        is_open = job.is_below_limits = job.job.demand == "train" and job.accepts_lease
+        is_open = is_open and (job.lease_count < job.paced_lease_count or job.is_round_late(now))
         if is_open and not job.is_open:
             job.search_count = -1
         job.is_open = is_open
@@ -69,7 +72,14 @@ class Dispatcher:
         packing, held, challengers = _pack_held_leases(box, empty, now)
         if excess := [work for work in held if is_excess(work)]:
             return _revoke_leases(box, excess)
-        offers = self._add_offers(box, packing, challengers, now) if box.group.lease_count else []
+        evaluations, offers = list[Work](), list[Work]()
+        if box.evaluation_jobs:
+            evaluations = create_evaluation_offers(self._state, box, self._all_jobs, now)
+        if box.group.lease_count:
+            offers = self._add_offers(box, packing, evaluations, challengers, now)
+        else:
+            for offer in reversed(evaluations):
+                packing.add(offer)
         if challengers:
             displacement = Displacement(box, empty, packing, held, now)
             packing, revoked = displacement.choose(challengers, offers)
@@ -103,7 +113,12 @@ class Dispatcher:
         return list(times.items())
 
     def _add_offers(
-        self, box: BoxState, packing: Packing, challengers: list[Work], now: float
+        self,
+        box: BoxState,
+        packing: Packing,
+        evaluations: list[Work],
+        challengers: list[Work],
+        now: float,
     ) -> list[Work]:
         """Add offers by falling value to `packing`, or else to `challengers`. Return them all."""
         name, offers, room = box.box.name, list[Work](), policy.MAX_CHALLENGER_COUNT
@@ -119,15 +134,22 @@ class Dispatcher:
             values *= factors
         else:  # A starving job may displace a lease on any box.
             values = np.maximum(values * factors, np.minimum(values, self._starving_values))
+        for evaluation in evaluations:
+            if evaluation.job.index >= 0:
+                values[evaluation.job.index] = 0.0
+        offer: Work | None
         while True:
             value = values.item(index := int(values.argmax()))
-            if value <= (0.0 if packing.slot_count else least):
+            if evaluations and evaluations[-1].value >= value:
+                offer = evaluations.pop()
+            elif value <= (0.0 if packing.slot_count else least):
                 return offers
-            job, values[index] = self._jobs[index], 0.0
-            is_used = name in job.job.excluded_boxes or name in job.job.leases
-            if is_used or not (offer := create_offer(box, job, now)):
-                continue
-            offer.value = value
+            else:
+                job, values[index] = self._jobs[index], 0.0
+                is_used = name in job.job.contributors or name in job.job.leases
+                if is_used or not (offer := create_offer(box, job, now)):
+                    continue
+                offer.value = value
             offers.append(offer)
             if packing.add(offer):
                 if packing.slot_count:
@@ -214,9 +236,10 @@ def _create_decisions(
                 changes[work.held.lease.id] = 0.0
     for work, uplink in zip(works, slices, strict=False):
         if work.held is None:
-            size = (work.slot_count, work.job.compute_units, uplink)
+            size = (work.slot_count, work.compute_units or work.job.compute_units, uplink)
             deadline = compute_grant_deadline(box, work, uplink, now)
             grant = GrantLease(name, work.job.job.name, *size, deadline, work.work_fraction)
+            grant.evaluation = work.evaluation
             decisions.append(grant)
         elif uplink != work.held.uplink_mbps:
             changes[work.held.lease.id] = uplink

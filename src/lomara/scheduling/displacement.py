@@ -29,7 +29,9 @@ def is_excess(work: Work) -> bool:
     leases would all end at their deadlines.
     """
     job, held = work.job, work.held
-    if not held or held.uplink_mbps or job.lease_count <= policy.INITIAL_LEASE_COUNT:
+    if not held or held.uplink_mbps or not held.lease.train:
+        return False
+    if job.lease_count <= policy.INITIAL_LEASE_COUNT:
         return False
     load = min(policy.SAFE_MARGIN * job.lease_seconds / job.requirements.time_limit, 1.0)
     is_young = held.run_seconds < policy.YOUNG_FRACTION * held.planned_seconds
@@ -109,7 +111,12 @@ class Displacement(Struct):
         """Return the youngest leases without which the others can wait, if they are worth less."""
         now, uplink_mbps = self.now, self.empty.uplink_mbps
         losers = [work for work in self.held if work not in packing.works]
-        victims = [(work.held.get_run_seconds(now), work) for work in losers if work.held]
+        # A revoked evaluation would only start again on the same box.
+        victims = [
+            (work.held.get_run_seconds(now), work)
+            for work in losers
+            if work.held and work.held.lease.train
+        ]
         revoked, cost, job = [], 0.0, challenger.job
         excess_lag = max(job.lag_seconds * job.lag_factor - policy.FLOOR_LAG_SECONDS, 0.0)
         min_share = max(policy.TARGET_SHARE - excess_lag / WINDOW_SECONDS, policy.MIN_VICTIM_SHARE)

@@ -17,6 +17,13 @@ def estimate_fixed_seconds(box: BoxState, job: JobState, work_fraction: float) -
     return download_seconds + job.train_seconds * box.slowdown * work_fraction
 
 
+def estimate_evaluation_seconds(box: BoxState, job: JobState) -> float:
+    """Until one is measured, an evaluation is taken to last as long as the training."""
+    if job.evaluation_seconds is None:
+        return estimate_fixed_seconds(box, job, 1.0)
+    return job.evaluation_seconds
+
+
 def correct_common_slowdown(job: JobState, boxes: Sequence[BoxState]) -> None:
     """Make a new job's estimate for its median box equal its declared train_seconds.
 

@@ -32,11 +32,6 @@ class HeldLease(Struct, gc=False):
     earlier_slices: tuple[tuple[float, float], ...] = ()
     restart_seconds: float = 0.0  # The run time at which its upload had to start again.
 
-    @property
-    def is_final_evaluation(self) -> bool:
-        """Whether it evaluates a task's last version. It is not repeated if it expires."""
-        return not self.lease.train and self.job.has_rounds
-
     def get_run_seconds(self, now: float) -> float:
         return self.run_seconds + now - self.change_time if self.uplink_mbps else self.run_seconds
 
@@ -84,9 +79,12 @@ class BoxState(Struct, eq=False):
     retry_time: float = 0.0  # After an empty decision, only a starving job asks before this.
     is_revoking: bool = False  # It must confirm revocations before its next decision.
     is_idle: bool = False  # It is in the queue's list of boxes with a free slot.
+    evaluation_jobs: dict[str, None] = {}  # The names of those that may have one pending for it.
+    # When it has earned back the time that it has spent on finished tasks' evaluations.
+    allowance_refill_time: float = 0.0
 
     def is_available(self, job: JobState) -> bool:
-        is_used = self.box.name in job.job.excluded_boxes or self.box.name in job.job.leases
+        is_used = self.box.name in job.job.contributors or self.box.name in job.job.leases
         return not is_used and self.group.offered[job.index] > 0
 
 

@@ -22,6 +22,7 @@ class JobState:
         self.pending_since = now
         self.ledger = Ledger(now)
         self.lease_count = 0  # Running or suspended.
+        self.evaluation_lease_count = 0  # Those of lease_count that do not train.
         self.uploaded_boxes: dict[str, float] = {}  # The deadlines of updates without a receipt.
         self.uplink_mbps = 0.0  # The sum of its slices.
         self.charges = ((self, 1.0),)  # Shared by its leases.
@@ -73,6 +74,9 @@ class JobState:
         self.failure_count = 0  # Since the last acknowledged update.
         self.failed_boxes: set[str] = set()  # Those of failure_count.
         self.slow_import_seconds: dict[str, float] = {}  # By box. See record_slow_import.
+        self.evaluation_seconds: float | None = None  # The run time of an evaluation lease.
+        # By box: the run time of its last training lease, less that of its evaluations since.
+        self.evaluation_budgets: dict[str, float] = {}
 
         # From the plan.
         self.supply = Supply()
@@ -144,6 +148,13 @@ class JobState:
         self.max_delay_seconds = max((MAX_ROUND_FACTOR - 1) * spec.round_seconds - delay, 0.0)
 
     @property
+    def accepts_lease(self) -> bool:
+        """Whether max_leases and the servers allow another lease, of either kind."""
+        count = self.lease_count
+        is_below_limit = count < (self.job.spec.max_leases or math.inf)
+        return is_below_limit and count < self.server_lease_count and not self.is_deferred
+
+    @property
     def runs_in_waves(self) -> bool:
         """Whether leases that start together also end together."""
         return (
@@ -198,7 +209,8 @@ class JobState:
         """Return whether the open round will wait for a lease that is granted now."""
         if now + self.lease_seconds < self.end_time:
             return False
-        return int(self.count_missing_updates() * policy.OVER_SELECTION) > self.lease_count
+        training_count = self.lease_count - self.evaluation_lease_count
+        return int(self.count_missing_updates() * policy.OVER_SELECTION) > training_count
 
     def count_missing_updates(self) -> int:
         """A box without samples of a member does not count toward that member's minimum."""

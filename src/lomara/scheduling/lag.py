@@ -189,8 +189,8 @@ def update_priority(job: JobState, now: float) -> None:
     lag *= job.lag_factor
     if job.is_owed_max_leases and not job.is_synchronous:  # It can never repay a shortfall.
         lag += policy.MAX_LEASES_LAG_SECONDS
-    if not job.is_pending:  # Evaluations are few, so they go first. A paused job's leases go last.
-        lag = WINDOW_SECONDS if job.job.demand == "evaluate" else -WINDOW_SECONDS
+    if not job.is_pending:  # The leases of a paused or finished job go last.
+        lag = -WINDOW_SECONDS
     job.projected_lag = lag
     lag = math.copysign(WINDOW_SECONDS, lag) if abs(lag) > WINDOW_SECONDS else lag
     job.priority = math.exp(lag / policy.LAG_SCALE_SECONDS)
@@ -205,8 +205,6 @@ def update_limits(job: JobState, now: float) -> None:
     spec, seconds = job.job.spec, job.lease_seconds * job.duration_factor
     # A stalled round takes any box, since the large ones may be fewer than min_updates.
     is_stalled = now >= job.end_time and job.is_round_late(now)
-    # The same holds for evaluation_box_count.
-    is_stalled = is_stalled or (not job.has_rounds and now >= job.starvation_time)
     max_leases = math.inf if is_stalled else spec.max_leases or math.inf
     # A job that lags although it holds nearly all of its max_leases needs larger leases.
     is_full = job.lease_count + 1 >= policy.TARGET_SHARE * max_leases
@@ -216,7 +214,7 @@ def update_limits(job: JobState, now: float) -> None:
     job.paced_lease_count = _compute_even_lease_count(job, now)
     if job.paced_lease_count < math.inf:
         # It still reaches the boxes that are left before its last leases of the round must start.
-        left_count = job.supply.box_count - len(job.job.excluded_boxes)
+        left_count = job.supply.box_count - len(job.job.contributors)
         left_seconds = min(job.end_time, job.finish_time - seconds) - now
         needed = job.ledger.entitled_slot_count * (
             1 + max(job.lag_seconds, job.window_lag) / policy.HORIZON_SECONDS
@@ -266,7 +264,7 @@ def _compute_overtime(job: JobState) -> float:
 def _compute_grace_seconds(job: JobState) -> float:
     """A job with few leases cannot spare one. With many, some lease would delay every round."""
     spec, lease_size = job.job.spec, job.lease_seconds * job.supply.slots_per_lease
-    if job.is_synchronous or spec.target_updates or job.job.demand == "evaluate":
+    if job.is_synchronous or spec.target_updates:
         return 0.0
     if lease_size <= policy.GRACE_LAG_SECONDS * job.unit_slot_count:
         return 0.0

@@ -1,7 +1,8 @@
 """Keeps the scheduler's boxes, jobs and leases in step with the state, on every replica."""
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
+from itertools import islice
 
 from lomara.core.demand import is_waiting_for_members
 from lomara.core.observer import StateObserver, StopReason
@@ -10,6 +11,7 @@ from lomara.protocol.box import Release
 from lomara.protocol.values import SLOW_IMPORT_ERROR, parse_lease_id
 from lomara.scheduling import estimates, policy
 from lomara.scheduling.dispatch import Dispatcher
+from lomara.scheduling.evaluations import record_run_time
 from lomara.scheduling.fleet import BoxState, Fleet, HeldLease
 from lomara.scheduling.jobs import JobState
 from lomara.scheduling.lag import update_lag, update_limits
@@ -17,6 +19,9 @@ from lomara.scheduling.ledger import WINDOW_SECONDS
 from lomara.scheduling.planner import Planner, compute_task_weights
 from lomara.scheduling.preferences import record_participation
 from lomara.scheduling.queue import BoxQueue
+
+# Bounds the decisions that the end of one lease causes.
+_MAX_URGENT_BOX_COUNT = 16
 
 
 def _get_declared_seconds(job: JobState) -> float:
@@ -29,7 +34,7 @@ class SchedulingObserver(StateObserver):
         self.state = state
         self.fleet = Fleet()
         self.jobs: dict[str, JobState] = {}
-        self._dispatcher = Dispatcher([])
+        self._dispatcher = Dispatcher(state, [], self.jobs)
         self.planner = Planner(state, self.fleet, report_error)
         self._queue = BoxQueue(self.fleet, state.time)
         self._removed_job: JobState | None = None  # The last one, which a split may replace.
@@ -80,7 +85,19 @@ class SchedulingObserver(StateObserver):
             self._queue.changed[state] = None
 
     def on_box_removed(self, box: Box) -> None:
-        self._queue.changed.pop(self.fleet.remove_box(box.name), None)
+        state = self.fleet.remove_box(box.name)
+        self._queue.changed.pop(state, None)
+        self._queue.urgent.pop(state, None)
+
+    def on_evaluations_added(self, job: Job, box_names: Iterable[str]) -> None:
+        for box in filter(None, map(self.fleet.boxes.get, box_names)):
+            box.evaluation_jobs[job.name] = None
+            self._queue.urgent[box] = None
+
+    def _offer_lease_to_evaluators(self, job: Job) -> None:
+        """At a limit on its leases, the job's training would otherwise take each one that ends."""
+        names = (name for name in job.pending_evaluations if name not in job.leases)
+        self.on_evaluations_added(job, islice(names, _MAX_URGENT_BOX_COUNT))
 
     def on_lease_started(self, lease: Lease) -> None:
         now, box, job = self.state.time, self.fleet.boxes[lease.box], self.jobs.get(lease.job)
@@ -88,10 +105,12 @@ class SchedulingObserver(StateObserver):
         if not charges:
             return
         job = job or max((group for group, _ in charges), key=_get_declared_seconds)
-        seconds = estimates.estimate_fixed_seconds(box, job, lease.work_fraction)
         if lease.train:
+            seconds = estimates.estimate_fixed_seconds(box, job, lease.work_fraction)
             seconds += job.upload_megabits / min(lease.uplink_mbps, box.uplink_limit)
             estimates.record_grant(job, seconds)
+        else:
+            seconds = estimates.estimate_evaluation_seconds(box, job)
         if lease.start_time >= job.open_time:
             job.started_seconds += seconds * job.duration_factor * lease.slot_count
         is_slow = box.capacity.uplink_mbps < job.supply.slow_uplink_mbps
@@ -112,6 +131,7 @@ class SchedulingObserver(StateObserver):
             self._queue.changed.pop(box, None)  # A follower decides no box.
         for job, _ in charges:
             job.lease_count += 1
+            job.evaluation_lease_count += not lease.train
             self._dispatcher.update_job(job, now)
 
     def on_lease_resumed(self, lease: Lease) -> None:
@@ -136,7 +156,7 @@ class SchedulingObserver(StateObserver):
         self, lease: Lease, reason: StopReason, time: float, release: Release | None
     ) -> None:
         box = self.fleet.boxes[lease.box]
-        if reason in ("failed", "refused", "expired"):
+        if lease.train and reason in ("failed", "refused", "expired"):
             self._record_failure(box, lease)
         if (held := box.leases.pop(lease.id, None)) is None:
             return
@@ -147,11 +167,13 @@ class SchedulingObserver(StateObserver):
         seconds, job = held.run_seconds * lease.slot_count, held.job
         if reason == "expired" and release and release.error_type == SLOW_IMPORT_ERROR:
             estimates.record_slow_import(job, lease.box, held.run_seconds)
+        if job.job.spec.evaluation_box_count:
+            record_run_time(box, held, reason == "evaluated", time)
         was_suspended = lease.suspended or lease.suspended_seconds
         is_void = reason == "revoked" or (reason == "expired" and was_suspended)
         if lease.start_time >= job.open_time:
             planned = held.planned_seconds * job.duration_factor * lease.slot_count
-            job.started_seconds += (seconds if reason == "uploaded" else 0.0) - planned
+            job.started_seconds += seconds * (reason in ("uploaded", "evaluated")) - planned
         if reason == "uploaded" and lease.decision == "open" and lease.job == job.job.name:
             job.uploaded_boxes[lease.box], box.upload_time = lease.deadline, self.state.time
         elif reason == "vanished":
@@ -159,7 +181,10 @@ class SchedulingObserver(StateObserver):
             if lease.decision == "open":
                 box.interrupted_leases[lease.id] = held
         for job, fraction in held.charges:
+            if job.job.pending_evaluations and not job.accepts_lease:
+                self._offer_lease_to_evaluators(job.job)
             job.lease_count -= 1
+            job.evaluation_lease_count -= not lease.train
             if is_void and job.discard_times[1] == self.state.time:
                 self._discarded_seconds += seconds * fraction
             if is_void and not self._is_discard_excessive(job):
@@ -178,6 +203,8 @@ class SchedulingObserver(StateObserver):
     def on_lease_decided(self, lease: Lease) -> None:
         box, job = self.fleet.boxes[lease.box], self.jobs.get(lease.job)
         box.interrupted_leases.pop(lease.id, None)
+        if not lease.train:  # The state machine has the retry delays of evaluations.
+            return
         if job:
             job.uploaded_boxes.pop(lease.box, None)
             job.waiting_boxes.discard(lease.box)
@@ -220,7 +247,7 @@ class SchedulingObserver(StateObserver):
                 state.ledger.clear(now)
             state.totals = state.ledger.get_totals(now)
             self._are_jobs_changed = True
-        if (is_pending or job.demand != "none") != (state.index >= 0):
+        if is_pending != (state.index >= 0):
             self._are_jobs_changed = True
         if (is_waiting := is_waiting_for_members(job)) != state.is_waiting:
             state.is_waiting, self._are_jobs_changed = is_waiting, True
@@ -253,7 +280,7 @@ class SchedulingObserver(StateObserver):
             box = self.fleet.boxes.get(box_name)
             if held := box and box.leases.get(lease_id):
                 parts = self._divide_lease(held.lease)
-                fraction = sum(parts[name] for name in tasks)
+                fraction = sum(parts.get(name, 0.0) for name in tasks)
                 record_participation(held, -1)
                 held.charges = [*held.charges, (job, fraction)]
                 # The slowest group's estimates describe a lease from before the split.
@@ -261,6 +288,7 @@ class SchedulingObserver(StateObserver):
                 held.job = max(groups, key=_get_declared_seconds)
                 record_participation(held, 1)
                 job.lease_count += 1
+                job.evaluation_lease_count += not held.lease.train
                 job.uplink_mbps += held.uplink_mbps * fraction
                 job.ledger.add_slots(fraction * held.lease.slot_count * (held.uplink_mbps > 0), now)
         is_child = parent and set(tasks) <= set(parent.job.tasks) <= self.state.tasks.keys()

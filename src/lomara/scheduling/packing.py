@@ -26,7 +26,8 @@ class Packing(Struct, gc=False):
         if work.slot_count > self.slot_count or work.least_uplink > self.uplink_mbps:
             return False
         # A lease keeps the units of its grant when its task changes or its job is split.
-        compute_units = work.held.lease.compute_units if work.held else work.job.compute_units
+        compute_units = work.held.lease.compute_units if work.held else work.compute_units
+        compute_units = compute_units or work.job.compute_units
         if compute_units > self.compute_units:
             return False
         self.slot_count -= work.slot_count

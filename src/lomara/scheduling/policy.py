@@ -23,6 +23,10 @@ MAX_LAG_SECONDS = 60.0
 STARVATION_SECONDS = 4.0
 # A running lease counts this many times its job's priority.
 RUNNING_FACTOR = 8.0
+# An evaluation counts this many times its job's priority, since no other box can take it.
+EVALUATION_FACTOR = 8.0
+# Its timeout doubles with each of the box's consecutive failures, this many times at most.
+MAX_TIMEOUT_DOUBLING_COUNT = 3
 # A box tries this many of the leases that do not fit beside its others.
 MAX_CHALLENGER_COUNT = 2
 # A long wait for a job's next version takes this much from its projected lag.

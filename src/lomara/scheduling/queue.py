@@ -30,6 +30,7 @@ class BoxQueue:
 
     def __init__(self, fleet: Fleet, now: float) -> None:
         self._fleet = fleet
+        self.urgent: dict[BoxState, None] = {}  # These precede the changed ones.
         self.changed: dict[BoxState, None] = {}
         self.last_start_jobs: Sequence[JobState] = ()
         self._had_no_decision = False  # The caller decided nothing for the last box.
@@ -71,7 +72,10 @@ class BoxQueue:
                 ready.pop()
                 self._sweep_time += (is_sweeping and self._had_no_decision) / _MAX_EMPTY_VISIT_RATE
             is_sweeping = False
-            if self.changed:
+            if self.urgent:
+                ready += self.urgent
+                self.urgent.clear()
+            elif self.changed:
                 ready += self.changed
                 self.changed.clear()
                 self._generator.shuffle(ready)
@@ -135,6 +139,8 @@ class BoxQueue:
             jobs, last_start_jobs = jobs if is_urgent else [], ()
         for box in sweep[-count:]:
             is_due = box.wake_time <= now or (jobs and _may_displace(box, jobs, now))
+            if box.evaluation_jobs and (box.box.free_slot_count or box.retry_time <= now):
+                is_due = True
             if is_due or (
                 last_start_jobs and any(is_last_start(box, job, now) for job in last_start_jobs)
             ):

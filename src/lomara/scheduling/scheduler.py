@@ -61,6 +61,8 @@ class Scheduler(SchedulingObserver):
             for lease in box.leases.values():
                 if lease.running:
                     self.on_lease_started(lease)
+        for job in state.jobs.values():
+            self.on_evaluations_added(job, job.pending_evaluations)
         if saved is not None:
             self._load(msgspec.msgpack.decode(saved, type=SavedScheduler))
 
@@ -121,8 +123,8 @@ class Scheduler(SchedulingObserver):
             self._are_jobs_changed = False
             for job in self.jobs.values():
                 job.index = -1
-            jobs = [j for j in self.jobs.values() if j.is_pending or j.job.demand != "none"]
-            self._dispatcher = Dispatcher(jobs)
+            jobs = [job for job in self.jobs.values() if job.is_pending]
+            self._dispatcher = Dispatcher(self.state, jobs, self.jobs)
             fleet.set_jobs(jobs)
             planner.restart()
         while self._deferred_jobs:

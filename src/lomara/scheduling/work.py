@@ -4,10 +4,15 @@ import math
 
 from msgspec import Struct
 
+from lomara.core.evaluation_state import VersionKey
 from lomara.core.leases import get_base_version
 from lomara.core.rounds import MAX_ROUND_FACTOR
 from lomara.scheduling import policy
-from lomara.scheduling.estimates import count_megabits, estimate_fixed_seconds
+from lomara.scheduling.estimates import (
+    count_megabits,
+    estimate_evaluation_seconds,
+    estimate_fixed_seconds,
+)
 from lomara.scheduling.fleet import BoxState, HeldLease
 from lomara.scheduling.jobs import JobState
 
@@ -23,6 +28,8 @@ class Work(Struct, gc=False, eq=False):
     part: float  # The rest of the uplink is divided in proportion to this. 0: its slice is fixed.
     value: float = 0.0  # Per slot.
     work_fraction: float = 1.0
+    evaluation: VersionKey | None = None  # What an offer evaluates. None: it trains.
+    compute_units: float | None = None  # Of an offer. None: those of its job.
 
     def estimate_seconds(self, uplink_mbps: float) -> float:
         """`uplink_mbps` applies unless the slice is fixed."""
@@ -49,7 +56,7 @@ def compute_part(box: BoxState, job: JobState, fixed_seconds: float) -> float:
 
 
 def create_offer(box: BoxState, job: JobState, now: float) -> Work | None:
-    """Return a new lease of the job, if one could end in time with the box to itself."""
+    """Return a new training lease, if one could end in time with the box to itself."""
     capacity, spec, slot_count = box.capacity, job.job.spec, job.count_lease_slots(box.capacity)
     if slot_count < job.least_slot_count or job.declared_uplink > capacity.uplink_mbps:
         return None
@@ -57,10 +64,6 @@ def create_offer(box: BoxState, job: JobState, now: float) -> Work | None:
         return None
     fixed_seconds = estimate_fixed_seconds(box, job, 1.0)
     megabits, deadline, fraction = job.upload_megabits, job.finish_time, 1.0
-    if job.job.demand == "evaluate":  # It uploads nothing, so it takes a token slice.
-        deadline = now + max(job.requirements.time_limit, policy.SAFE_MARGIN * fixed_seconds)
-        least = capacity.uplink_mbps / 1000
-        return Work(job, None, slot_count, fixed_seconds, 0.0, deadline, least, 0.0)
     largest = min(job.declared_uplink or capacity.uplink_mbps, box.uplink_limit)
     least = compute_least_uplink(fixed_seconds, megabits, deadline - now)
     is_tight = least > largest / (1 if job.declared_uplink else box.group.lease_count)
@@ -90,9 +93,11 @@ def create_offer(box: BoxState, job: JobState, now: float) -> Work | None:
 
 def compute_grant_deadline(box: BoxState, offer: Work, uplink_mbps: float, now: float) -> float:
     """Leave time for a slow import if the job depends on the lease."""
+    if offer.evaluation:
+        return offer.deadline
     job, deadline = offer.job, _add_grace_period(box, offer, uplink_mbps, now)
     seconds = job.slow_import_seconds.get(box.box.name)
-    if seconds and (job.job.demand == "evaluate" or job.is_round_late(now)):
+    if seconds and job.is_round_late(now):
         return max(deadline, now + policy.SAFE_MARGIN * seconds)
     return deadline
 
@@ -100,9 +105,6 @@ def compute_grant_deadline(box: BoxState, offer: Work, uplink_mbps: float, now: 
 def _add_grace_period(box: BoxState, offer: Work, uplink_mbps: float, now: float) -> float:
     """Add the job's grace period if the lease is too long to be suspended safely without it."""
     job = offer.job
-    if job.job.demand == "evaluate" and job.has_rounds:
-        # It may outlast its estimate and is not repeated, so suspensions get time of their own.
-        return offer.deadline + (offer.deadline - now)
     if job.grace_seconds and box.capacity.max_suspended_leases and job.job.name not in box.failures:
         seconds = policy.SAFE_MARGIN * offer.estimate_seconds(uplink_mbps)
         if now + seconds > job.finish_time:
@@ -127,7 +129,10 @@ def compute_last_time(held: HeldLease, now: float) -> float:
 def create_remainder(box: BoxState, held: HeldLease, now: float) -> Work:
     """Boxes report no progress, so it follows from the estimates and the slices so far."""
     job, lease, capacity = held.job, held.lease, box.capacity
-    total_seconds = estimate_fixed_seconds(box, job, lease.work_fraction)
+    if lease.train:
+        total_seconds = estimate_fixed_seconds(box, job, lease.work_fraction)
+    else:
+        total_seconds = estimate_evaluation_seconds(box, job)
     run_seconds, megabits = held.get_run_seconds(now), job.upload_megabits * lease.train
     fixed_seconds = total_seconds - run_seconds
     if fixed_seconds < 0:  # A lease that is overdue is taken to need as long again.
@@ -136,7 +141,7 @@ def create_remainder(box: BoxState, held: HeldLease, now: float) -> Work:
         fixed_seconds, megabits = 0.0, max(abs(megabits - sent), policy.SLICE_TOLERANCE * megabits)
     least, part, deadline = lease.uplink_mbps, 0.0, compute_last_time(held, now)
     last_time = deadline
-    if held.is_final_evaluation:  # The second half is its grace period.
+    if not lease.train:  # It may outlast its estimate, so the second half is its grace period.
         deadline = (lease.start_time + lease.deadline) / 2
     if job.grace_seconds and lease.train and now <= job.end_time:
         deadline = min(deadline, job.compute_finish_time(get_base_version(lease)))

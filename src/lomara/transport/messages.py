@@ -87,15 +87,12 @@ class PutSum(Request, tag="put_sum"):
     members: Annotated[list[SumMember], Meta(min_length=1, max_length=MAX_SUM_SIZE)]
 
 
-class PutEvaluations(Request, tag="put_evaluations"):
-    """Between a site's gateways: hold these for the ticket's pool of `task`.
+class TakeEvaluations(Request, tag="take_evaluations"):
+    """Between a site's gateways: return the evaluations of `leases`, for this one mean only."""
 
-    An empty list only asks whether the server accepts evaluations.
-    """
-
-    ticket: str
-    task: str
-    evaluations: list[Evaluation]
+    mean_id: Digest
+    min_sum_size: PositiveInt  # That the sender enforces on the mean.
+    leases: list[str]
 
 
 class PutBlob(Request, tag="put_blob"):
@@ -181,6 +178,10 @@ class Stored(Reply, tag="stored"):
     """The copy is fsynced, the prefetch is noted, or the request's data is in memory."""
 
 
+class EvaluationsTaken(Reply, tag="evaluations_taken"):
+    evaluations: list[Evaluation]
+
+
 class SumAccepted(Reply, tag="sum_accepted"):
     """The sum is fsynced on f+1 nodes. The gateway sends this signed report to the leader."""
 
@@ -203,7 +204,7 @@ class Failure(Reply, tag="error"):
 
 BlobRequest = PutBlob | PutStripedBlob | PutStripe | GetBlob
 LeaseRequest = Download | Upload | Query
-ServerRequest = PutSum | PutEvaluations | BlobRequest | AddSums | GetRange | PrefetchModel
+ServerRequest = PutSum | TakeEvaluations | BlobRequest | AddSums | GetRange | PrefetchModel
 AnyRequest = LeaseRequest | ServerRequest
 AnyReply = (
     Pending
@@ -212,6 +213,7 @@ AnyReply = (
     | Received
     | Stored
     | SumAccepted
+    | EvaluationsTaken
     | SourceFailed
     | Failure
     | Receipt

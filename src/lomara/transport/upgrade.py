@@ -50,8 +50,8 @@ async def request_tunnel(stream: SocketStream, proxy: Proxy, address: str) -> No
 
 async def request_upgrade(
     stream: SocketStream, address: str, path: str, extra_headers: dict[str, str] | None = None
-) -> tuple[dict[str, str], bytes]:
-    """Return the acceptance's headers and the bytes that follow it, or raise ConnectionError."""
+) -> bytes:
+    """Return the bytes that follow the acceptance, or raise ConnectionError."""
     key = generate_key()
     headers = {"Host": address, "Sec-WebSocket-Key": key, "Sec-WebSocket-Version": _VERSION}
     headers |= extra_headers or {}
@@ -59,15 +59,12 @@ async def request_upgrade(
     if response.status_code != HTTPStatus.SWITCHING_PROTOCOLS:
         status = _describe_status(response)
         raise ConnectionRefusedError(f"{address} answered the upgrade with {status}")
-    response_headers = _decode_headers(response)
-    if response_headers.get("sec-websocket-accept") != accept_key(key):
+    if _decode_headers(response).get("sec-websocket-accept") != accept_key(key):
         raise ConnectionError(f"{address} sent a wrong Sec-WebSocket-Accept header")
-    return response_headers, following_bytes
+    return following_bytes
 
 
-def accept_upgrade(
-    stream: SocketStream, request: Request, extra_headers: dict[str, str] | None = None
-) -> None:
+def accept_upgrade(stream: SocketStream, request: Request) -> None:
     """Raise LomaraError, and send nothing, if `request` does not ask for a WebSocket."""
     headers = request.headers
     key = headers.get("sec-websocket-key")
@@ -76,7 +73,6 @@ def accept_upgrade(
         raise LomaraError("invalid", f"expected an upgrade to WebSocket version {_VERSION}")
     status = HTTPStatus.SWITCHING_PROTOCOLS
     fields = [*_UPGRADE_HEADERS.items(), ("Sec-WebSocket-Accept", accept_key(key))]
-    fields += (extra_headers or {}).items()
     response = h11.InformationalResponse(status_code=status, reason=status.phrase, headers=fields)
     stream.write(request.connection.send(response))
 

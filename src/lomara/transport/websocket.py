@@ -97,16 +97,12 @@ class WebSocket:
             self._protocol.send_text(payload)
             self._send_output()
 
-    def request_close(self, code: int, reason: str) -> None:
-        """Send a close frame. The listener gets the messages that precede the peer's."""
+    def close(self, code: int, reason: str) -> None:
+        """Send a close frame. Input is read until the peer's, since a reset could discard this."""
         if self.is_open:
             encoded_reason = reason.encode("ascii", "replace")[:_MAX_REASON_BYTES]
             self._protocol.send_close(code, encoded_reason.decode())
             self._send_output()
-
-    def close(self, code: int, reason: str) -> None:
-        """Send a close frame. Input is read until the peer's, since a reset could discard this."""
-        self.request_close(code, reason)
         self._start_closing(reason)
 
     def _start_closing(self, reason: str) -> None:

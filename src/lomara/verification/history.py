@@ -83,6 +83,7 @@ class LeaseStart(Line, tag="lease_start", omit_defaults=True):
     node: str
     base_versions: tuple[int, ...] | None = None  # One per task.
     commit_time: float | None = None  # When `node` proposed the batch that committed the grant.
+    is_evaluation: bool = False  # It has one task, also while that task is merged.
 
 
 class LeaseSuspend(Line, tag="lease_suspend"):

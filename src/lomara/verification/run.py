@@ -91,7 +91,7 @@ def index_history(events: Iterable[Event]) -> Run:
                 leases[event.lease] = LeaseRecord(event, open_sessions.get(event.box))
             if not event.tasks:
                 raise LomaraError("invalid", f"lease {event.lease} has an empty list of tasks")
-            if groups.get(event.tasks[0]) != event.tasks:
+            if groups.get(event.tasks[0]) != event.tasks and not event.is_evaluation:
                 groups.update(dict.fromkeys(event.tasks, event.tasks))
                 task_events.append(event)
         elif type(event) is history.LeaseEnd:

@@ -13,9 +13,8 @@ from lomara.agent.site.policy import TIMINGS_SCALAR, Policy
 from lomara.agent.site.pool import TrainerPool
 from lomara.agent.site.programs import Programs
 from lomara.agent.site.storage import StateDirectory
-from lomara.agent.site.timing import TaskHistory
-from lomara.agent.site.work import TrainerWork
-from lomara.agent.work import BoxHost, HeldOutMetrics, Outcome, Update, Work
+from lomara.agent.site.work import TaskHistory, TrainerWork
+from lomara.agent.work import BoxHost, Outcome, Update, Work
 from lomara.protocol.box import Capacity, Grant, Receipt, Rejection, Slices
 from lomara.protocol.uplink import divide_uplink
 from lomara.protocol.values import BundleDigest, Name
@@ -95,9 +94,6 @@ class SiteHost(BoxHost):
             self.clock,
             self._get_upload_mbps,
         )
-
-    def get_finished_metrics(self, work: Work) -> HeldOutMetrics | None:
-        return work.finished_metrics if isinstance(work, TrainerWork) else None
 
     def _get_upload_mbps(self, grant: Grant) -> float:
         """Return the lease's rate if all of the box's running leases upload at once."""

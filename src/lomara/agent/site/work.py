@@ -4,6 +4,7 @@ import asyncio
 import logging
 import time
 from collections.abc import Awaitable, Callable
+from dataclasses import dataclass
 from typing import TypeVar
 
 from lomara.agent.lease import add_non_finite_markers, select_scalars
@@ -12,7 +13,7 @@ from lomara.agent.site.pool import TrainerPool
 from lomara.agent.site.programs import Programs
 from lomara.agent.site.residuals import load_inherited_residual, record_merged_job
 from lomara.agent.site.storage import StateDirectory
-from lomara.agent.site.timing import LeaseTimer, TaskHistory, compute_evaluation_timeout
+from lomara.agent.site.timing import LeaseTimer
 from lomara.agent.training.messages import (
     MODEL_FILE_NAME,
     RESIDUAL_FILE_NAME,
@@ -44,6 +45,13 @@ _Result = TypeVar("_Result")
 _MAX_IMPORT_OVERRUN_SECONDS = 30.0
 
 
+@dataclass(slots=True)
+class TaskHistory:
+    """What the box's earlier leases of one job have shown."""
+
+    has_member_failed: bool = False  # In the last merged training that returned an update.
+
+
 class TrainerWork:
     def __init__(
         self,
@@ -56,7 +64,6 @@ class TrainerWork:
         clock: ClusterClock,
         get_upload_mbps: Callable[[Grant], float],
     ) -> None:
-        self.finished_metrics: HeldOutMetrics | None = None  # Never those of a private lease.
         self._get_upload_mbps = get_upload_mbps
         self._history = history
         self._clock = clock
@@ -107,21 +114,11 @@ class TrainerWork:
             await self._acquisition
             await self._wait_for_import()
             if not self._grant.train:
-                result.metrics = await self._evaluate_model()
-                if result.metrics is None:
-                    raise WorkError("no_evaluation")
-                return result
-            if self._grant.evaluate:
-                await self._evaluate_before_training(result)
-                if self._grant.privacy is None:
-                    self.finished_metrics = result.metrics
+                return WorkResult(metrics=await self._evaluate_model())
             if self._grant.encoding != "native":
                 await self._prepare_residual()
-            start_time = self._timer.get_time()
             reply = await self._run_trainer(train=True)
             summary, result.member_error_type = reply.update, reply.member_error_type
-            train_seconds = self._timer.get_time() - start_time
-            self._history.train_seconds = train_seconds / self._grant.work_fraction
         finally:
             self._release_process()
         if summary is None:
@@ -187,44 +184,9 @@ class TrainerWork:
             self._has_process = False
             self._pool.release_process(self.process)
 
-    async def _evaluate_before_training(self, result: WorkResult) -> None:
-        """Neither an exception, a crash nor a hang in `evaluate` may stop the task's training."""
-        # A change of config revokes the lease, which does not indicate a hang.
-        if self._history.unfinished_evaluation_configs == self._grant.configs:
-            self._history.unfinished_evaluation_configs = None
-            return
-        self._history.unfinished_evaluation_configs = self._grant.configs
-        timeout_seconds = self._compute_evaluation_timeout()
-        try:
-            async with self._timer.apply_timeout(timeout_seconds):
-                result.metrics = await self._evaluate_model()
-        except TimeoutError:
-            extra = {"lease": self._grant.lease}
-            logger.warning("`evaluate` timed out after %.1f s", timeout_seconds, extra=extra)
-            result.error_type = "evaluate.timeout"
-        except WorkError as error:
-            result.error_type = f"evaluate.{error.error_type.removeprefix('evaluate.')}"[:64]
-        self._history.unfinished_evaluation_configs = None
-        if not self.process.is_alive:
-            self._release_process()
-            await self._acquire_process()
-            await self._run_step(self.process.wait_until_loaded())
-
-    def _compute_evaluation_timeout(self) -> float:
-        """Leave time to restart the trainer, to train and to upload."""
-        grant, clock = self._grant, self._clock
-        train_seconds = clock.to_real_seconds(grant.train_seconds)
-        if self._history.train_seconds is not None:
-            train_seconds = self._history.train_seconds * grant.work_fraction
-        layout = get_update_layout(parse_layout(map_file(self._model_path)), grant.encoding)
-        upload_mbps = self._get_upload_mbps(grant)
-        upload_seconds = layout.size / clock.to_real_rate(upload_mbps * BYTES_PER_MEGABIT)
-        required_seconds = self.process.load_seconds + train_seconds + upload_seconds
-        return compute_evaluation_timeout(self._deadline - time.monotonic(), required_seconds)
-
-    async def _evaluate_model(self) -> HeldOutMetrics | None:
+    async def _evaluate_model(self) -> HeldOutMetrics:
         if (summary := (await self._run_trainer(train=False)).evaluation) is None:
-            return None
+            raise WorkError("no_evaluation")
         if summary.sample_count == 0:
             raise WorkError("evaluate.no_samples")
         scalars = self._select_scalars(summary.scalars)

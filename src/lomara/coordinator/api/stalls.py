@@ -1,6 +1,7 @@
 """Why a running task publishes no version, whatever share it holds."""
 
 from lomara.core.demand import get_latest_version, is_waiting_for_members
+from lomara.core.evaluation_retries import list_failing_boxes
 from lomara.core.members import count_member_boxes, count_reported_boxes, find_member_below_minimum
 from lomara.core.rounds import list_sum_ids
 from lomara.core.state import ClusterState, Job, Task
@@ -45,8 +46,9 @@ def _describe_evaluation_stall(
     progress = f"it has {count} of evaluation_box_count={required_count} evaluations"
     if share.eligible_box_count < required_count and not task.running_count:
         return f"{progress}, and {share.eligible_box_count} boxes can run it"
-    if share.failure_streak and count == 0:
-        return _describe_failures(share)
+    if names := [name for name in list_failing_boxes(task) if name in task.panel.members]:
+        error_type = task.evaluation_retries[names[-1]].error_type
+        return f"{progress}, and {len(names)} boxes fail, such as {names[-1]} with {error_type}"
     # An abort restarts open_time, and a failed lease can restart demand_time.
     idle_seconds = state.time - min(job.open_round.open_time, job.demand_time)
     if idle_seconds > (spec.max_staleness + 2) * spec.round_seconds:

@@ -9,19 +9,25 @@ from typing import Any
 
 from msgspec import Struct
 
-from lomara.core.state import ClusterState
+from lomara.core.state import ClusterState, Job
 from lomara.migration.frozen.core import state as frozen
 from lomara.migration.frozen.core.context import Context as FrozenContext
-from lomara.migration.steps import update_limits
+from lomara.migration.steps import evaluation_leases, update_limits
 
 # Each changes the state of format 3, and may use that format's rules.
-PREPARATIONS: list[Callable[[FrozenContext], None]] = [update_limits.settle_held_sums]
+PREPARATIONS: list[Callable[[FrozenContext], None]] = [
+    update_limits.settle_held_sums,
+    evaluation_leases.revoke_evaluation_leases,
+]
 
 # By live struct and field: computes the value from the frozen struct. For a field that was renamed,
 # has another type or has no default.
-DERIVED_FIELDS: dict[tuple[type[Struct], str], Callable[[Any], object]] = {}
+DERIVED_FIELDS: dict[tuple[type[Struct], str], Callable[[Any], object]] = {
+    (Job, "demand"): evaluation_leases.get_training_demand,
+}
 
 # Each changes the converted state, and may read the prepared state of format 3.
 COMPLETIONS: list[Callable[[frozen.ClusterState, ClusterState], None]] = [
-    update_limits.start_norm_samples
+    update_limits.start_norm_samples,
+    evaluation_leases.reopen_evaluations,
 ]

@@ -145,6 +145,7 @@ class FleetBox(BoxHost):
                 grant.node,
                 tuple(grant.base_versions),
                 grant.commit_wall_time and self._context.clock.convert_time(grant.commit_wall_time),
+                is_evaluation=not grant.train,
             )
         )
 

@@ -12,6 +12,7 @@ from lomara.simulation.population import SimulatedBox
 
 # Real seconds. A process's boxes train one after another, while NumPy is in the CPU cache.
 _TRAINING_INTERVAL_SECONDS = 0.5
+_EVALUATION_TIME_FRACTION = 0.1  # Of the training time: one forward pass over fewer samples.
 
 
 @dataclass(slots=True)
@@ -58,6 +59,8 @@ class SimulatedWork:
         self._box = box
         self._grant = grant
         self._duration_seconds = clock.to_real_seconds(grant.train_seconds / box.speed)
+        if not grant.train:
+            self._duration_seconds *= _EVALUATION_TIME_FRACTION
         self._model_prefix = bytearray()
         self._countdown = Countdown()
 

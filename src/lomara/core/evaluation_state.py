@@ -1,0 +1,72 @@
+"""The replicated state of the evaluations that have no committed result yet."""
+
+from msgspec import Struct
+
+from lomara.protocol.values import Record
+
+VersionKey = tuple[str, int]  # A task's name and a version's number.
+
+# A box is failing after this many consecutive leases that failed, or that had no result at all.
+MAX_FAILURE_COUNT = 3
+MAX_ATTEMPT_COUNT = 10
+
+
+class PendingEvaluation(Record):
+    """An evaluation that one box may be leased."""
+
+    task: str
+    version: int
+    is_latest: bool
+    failure_count: int  # As in the box's EvaluationRetry.
+
+    @property
+    def key(self) -> VersionKey:
+        return self.task, self.version
+
+
+class EvaluationRetry(Record):
+    """A box's consecutive evaluation leases of one task that ended without a result."""
+
+    attempt_count: int = 0
+    failure_count: int = 0  # Those that failed or expired. The others were lost or revoked.
+    failed_version: int = -1  # The greatest version among them.
+    end_time: float = 0.0  # Of the last one.
+    retry_time: float = 0.0
+    error_type: str = "evaluate.lost"  # Of the last failure, if there was one.
+
+    @property
+    def is_failing(self) -> bool:
+        return self.failure_count >= MAX_FAILURE_COUNT or self.attempt_count >= MAX_ATTEMPT_COUNT
+
+
+class HeldEvaluation(Record):
+    """A result that a gateway's worker with min_sum_size has in memory."""
+
+    lease: str
+    serial: str  # Of the lease.
+    worker: str
+    session: str  # Of the worker. The result counts as lost once that ends.
+    time: float
+
+
+class ReservedMean(Record):
+    """The boxes of a mean that may have left their site, and is not committed.
+
+    `evaluate` is usually deterministic, so their later results for this version may enter only a
+    mean of exactly the same boxes.
+    """
+
+    boxes: tuple[str, ...]
+    attempt_count: int = 0  # Those that timed out.
+    timeout_time: float | None = None  # Of the attempt in progress.
+    next_order_time: float = 0.0
+
+    @property
+    def is_abandoned(self) -> bool:
+        return self.attempt_count >= MAX_FAILURE_COUNT
+
+
+class OpenEvaluation(Struct):
+    """The evaluation of a version that may still get results."""
+
+    held: dict[str, HeldEvaluation] = {}  # By box name.
