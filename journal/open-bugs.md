@@ -23,7 +23,6 @@ and "Proof" that the journal shows two cases that no rule can tell apart, or a b
 | 1.16 | A cold start needs all five coordinators | `consensus/test_cold_start.py::test_four_of_five_restart_during_growth_with_a_disk_from_three_voters` | On paper |
 | 2.7 | A corrupt etcd record is copied | `consensus/test_scrub.py::test_corrupt_one_of_two_members_is_identified_without_a_checksum` | On paper |
 | 2.10 | Pooling changes outlier verdicts | `gateway/test_equivalence.py::test_outlier_in_a_pooled_sum_gets_its_own_verdict`, `gateway/test_pooled_verdicts.py::test_limit_does_not_depend_on_the_pooling_of_another_site` | Proof |
-| 2.14 | A late box's evaluation cannot count | `core/test_min_sum_size.py::test_late_box_completes_an_evaluation` | Proof |
 | 4.4 | One aggregation exceeds the memory budget | `aggregator/test_rounds.py::test_one_aggregation_fits_the_memory_budget` | Yes |
 | 4.11 | A late box has no partners | `core/test_min_sum_size.py::test_last_box_has_partners_after_a_slow_box_of_another_site_vanishes` | Proof |
 | 7.22 | One task ends a shared lease | `core/test_families.py::test_limit_of_one_group_revokes_no_lease_of_the_other`, `test_joining_member_revokes_no_lease_of_a_paused_one` | Yes |
@@ -35,26 +34,16 @@ and "Proof" that the journal shows two cases that no rule can tell apart, or a b
 | 7.133 | `target_updates` costs a share | `scheduling/test_early_seals.py::test_surplus_of_a_task_with_target_updates_yields_to_another_share` | Yes |
 | 7.175 | Usage omits an outage | `core/test_usage.py::test_lease_that_trains_through_a_loss_of_the_quorum_is_counted_in_full` | Yes |
 | 7.184 | A constant table raises the outlier limit | `aggregation/test_optimizers.py::test_model_norm_omits_a_constant_table` | Yes |
-| 7.188 | A box's first failed evaluation is not replaced | `core/test_doubtful_evaluators.py::test_version_on_which_a_box_first_fails_has_a_result` | Yes |
 | 7.261 | A task stalls after a recovery | `core/test_lost_inputs.py::test_round_with_a_deleted_sum_and_a_later_receipt_can_publish`, `test_task_whose_latest_model_was_deleted_has_a_model_to_train` | No |
 | 7.262 | `abort_seconds` costs versions or the share | `scheduling/test_aborts.py::test_box_without_suspension_waits_for_the_start_of_an_aborted_round`, `test_task_whose_leases_nearly_fill_abort_seconds_keeps_its_share` | Yes, for the share |
 | 7.274 | Suspensions cost the share at `max_leases` | `scheduling/test_known_misses.py::test_workload_keeps_the_share` | Yes |
-| 7.275 | A gateway's crash loses evaluations | `gateway/test_evaluation_forwarding.py::test_crash_keeps_an_evaluation_that_has_just_been_forwarded` | On paper |
 | 7.291 | Changes of a task cost its share | `scheduling/test_aborts.py::test_changes_that_discard_little_of_the_fleets_time_are_repaid` | Yes |
-| 7.298, 7.313 | A worker's stop loses an evaluation that no box repeats | `aggregator/test_stop.py::test_stop_without_a_leader_keeps_an_evaluation` | No |
-| 7.299 | An uncommitted mean is lost | `gateway/test_evaluation_forwarding.py::test_uncommitted_mean_is_repeated_when_its_pool_is_due_again` | No |
 | 7.301 | A slow submission times out | `client/test_stalled_transfers.py::test_upload_waits_for_a_replication_at_150_kb_per_second` | No |
 | 7.318 | A raised `min_boxes` stalls a reserved sum's round | `core/test_raised_min_boxes.py::test_other_boxes_publish_after_a_reserved_update_gets_an_unreachable_min_boxes` | Yes |
 | 7.325 | A restore is refused after a downgrade | `deployment/test_restore_sequences.py::test_restore_accepts_current_records_after_a_downgrade` | Yes |
-| 7.340 | A move to an earlier release's worker, or to another with `min_sum_size`, loses an evaluation; a simulated box repeats one despite a new `min_sum_size` | `agent/test_repeated_evaluation.py::test_ended_lease_repeats_its_evaluation_until_a_welcome`, `test_lease_that_ends_without_a_connection_repeats_its_evaluation`, `gateway/test_lost_evaluation.py::test_fleet_box_gets_no_cluster_scope_with_min_sum_size` | On paper |
 | 7.345 | A moved box's lease waits | `gateway/test_held_updates.py::test_grant_of_a_later_version_releases_the_boxs_rejected_update` | No |
 | 7.346 | A bundle's slow first import starves its task | `scheduling/test_slow_imports.py::test_sandboxed_bundle_finishes_its_first_import_beside_another` | On paper |
-| 7.348 | Unleased evaluations take shares | `scheduling/test_evaluation_leases.py::test_evaluations_of_the_last_version_leave_another_task_its_share` | Yes |
-| 7.351 | An earlier gateway counts a revoked box's evaluation | `core/test_earlier_gateway_means.py::test_mean_that_includes_a_revoked_box_does_not_count` | No |
-| 7.352 | A last evaluation is restarted | `scheduling/test_evaluation_leases.py::test_last_version_is_evaluated_beside_long_leases` | Yes |
-| 7.360 | A revocation skips the next evaluation | `agent/test_failures.py::test_lease_after_a_change_of_the_task_evaluates` | Yes |
 | 7.361 | A split divides a sum's boxes | `core/test_merged_site_rules.py::test_inherited_updates_do_not_wait_for_a_box_that_cannot_join_their_sum` | On paper |
 | 7.362 | An inherited `min_boxes` stalls a group | `core/test_merged_site_rules.py::test_group_has_enough_eligible_boxes_for_its_inherited_min_boxes` | No |
 | 7.369 | A hung trainer gets ever longer leases | `scheduling/test_slow_imports.py::test_task_publishes_in_every_window_beside_a_hung_trainer` | Yes |
-| 7.370 | A paused site's box repeats an evaluation, which does not count | `aggregator/test_stop.py::test_box_of_a_paused_site_gets_no_evaluation_scope` | No |
 | 7.380 | An understated task on a minority of the boxes keeps a later one off them; an overstated one costs a synchronous task its share | `scheduling/test_understated_training.py::test_new_task_keeps_its_share_if_an_understated_task_has_a_minority_of_boxes`, `test_tasks_keep_their_shares_with_an_overstated_task` | Yes, for the understated task (reverted) |

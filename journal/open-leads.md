@@ -19,7 +19,6 @@ The testers, all models, had no time for these. None was repeated with a control
 - A restore with a clock that is behind writes a seed that counts as used. By the code, that also needs an outdated cluster directory and outdated `access.json` files.
 - Repeated site pauses are repaid from other tasks' shares. A task's outlook omits its siblings' limits.
 - `lomara verify` assumes that updates with the same site, tasks and base may share a sum.
-- An upload after a hung `evaluate` may expire (7.135), and a lost grant may leave a pool too small (7.238).
 
 ## Resolved leads
 
