@@ -5,6 +5,10 @@ import pytest
 from support.three_sites import BOX_NAMES, ZERO_MODEL, create_spec, run_three_sites, wait_for_steps
 from support.waiting import wait_until
 
+from lomara.cli.task import _describe_task
+from lomara.protocol.api import RejectedBox
+
+TWO_OF_THREE = {"min_updates": 2, "round_seconds": 2, "max_versions": 3}
 ASYNCHRONOUS = {"min_updates": 1, "target_updates": 1, "max_staleness": 2, "max_versions": 6}
 
 
@@ -63,38 +67,79 @@ def test_first_update_after_a_jump_keeps_its_weight_in_rounds_of_one(client):
     assert all(item.weight == pytest.approx(10 / (1 + item.staleness) ** 0.5) for item in updates)
 
 
-@pytest.mark.parametrize(("step", "count"), [(10, 10), (1e9, 100_000), (0.1, 10**15)])
-def test_faulty_box_is_outweighed_in_every_version(client, step, count):
+@pytest.mark.parametrize(("step", "count"), [(11, 10), (1e9, 10**15)])
+def test_faulty_box_is_rejected_in_every_version(client, step, count):
     name, config = f"faulty-{count}", create_config((0.01, 0.01, step), (10, 10, count))
-    client.submit_task(create_spec(name, min_updates=2, max_versions=3, config=config), ZERO_MODEL)
+    client.submit_task(create_spec(name, config=config, **TWO_OF_THREE), ZERO_MODEL)
 
     assert wait_for_steps(client, name) == pytest.approx([0.01] * 3, rel=0.01)
     detail = client.get_task(name)
-    assert (detail.error_counts["outlier"], detail.last_errors["outlier"].box) == (3, "c")
+    assert detail.acknowledged_count == 6
 
 
 @pytest.mark.slow
-def test_faulty_box_is_outweighed_in_rounds_of_one(client):
+def test_faulty_box_is_rejected_in_rounds_of_one(client):
     config = create_config((0.01, 0.01, 1e6))
     client.submit_task(create_spec("lone", config=config, **ASYNCHRONOUS), ZERO_MODEL)
 
     assert 0.01 < sum(wait_for_steps(client, "lone")) < 0.1
 
 
-def test_round_that_needs_an_outlier_for_its_minimum_is_delayed(client):
-    client.submit_task(create_spec("thin", config=create_config((0.01, 0.01, 1e6))), ZERO_MODEL)
-    wait_until(lambda: "1 with outliers, such as c" in client.get_task("thin").stall)
-    open_round = client.get_task("thin").open_round
-    assert (open_round.box_count, open_round.outlier_box_count) == (2, 1)
+def test_box_with_200_times_the_median_has_its_weight_in_every_version(client):
+    client.submit_task(create_spec("large", config=create_config((1, 1, 200))), ZERO_MODEL)
 
-    client.cancel_task("thin")
-    assert wait_for_steps(client, "thin") == []
+    assert wait_for_steps(client, "large") == pytest.approx([202 / 3] * 2)
+    assert client.get_task("large").rejected_boxes == []
 
 
-@pytest.mark.slow
-def test_rounding_error_of_an_outlier_enters_no_later_version(client):
-    keys = {"encoding": "bfloat16", "min_updates": 2, "max_versions": 3}
+@pytest.mark.parametrize("key", ["max_norm_ratio", "max_update_norm"])
+def test_round_that_needs_a_rejected_box_is_stalled_until_the_key_changes(client, key):
+    cause = "norm 9000 exceeds the limit 4000; if the update is correct, raise max_norm_ratio"
+    client.submit_task(create_spec(key, config=create_config((1, 1, 900))), ZERO_MODEL)
+    wait_until(lambda: f"box c: the update's {cause}" in client.get_task(key).stall)
+    detail, warnings = client.get_task(key), []
+    with pytest.raises(TimeoutError):
+        list(client.watch_task(key, timeout_seconds=0, on_warning=warnings.append))
+
+    (rejected,) = detail.rejected_boxes
+    assert rejected == RejectedBox("c", "c", rejected.time, 9000, 4000, "max_norm_ratio")
+    assert (detail.acknowledged_count, detail.open_round.box_count) == (2, 2)
+    assert f"box c at site c was rejected: the update's {cause}" in warnings[0]
+    assert cause in _describe_task(detail)["rejected box c"]
+
+    client.update_task(key, {key: 10_000})
+    assert wait_for_steps(client, key) == pytest.approx([902 / 3] * 2)
+
+
+def test_status_names_the_box_with_most_of_the_weight(client):
+    config = create_config((1, 1, 2), (10, 10, 980))
+    client.submit_task(create_spec("dominant", config=config), ZERO_MODEL)
+
+    assert wait_for_steps(client, "dominant") == pytest.approx([1.98] * 2)
+    assert (
+        "box c at site c has 98.0%" in _describe_task(client.get_task("dominant"))["dominant box"]
+    )
+
+
+def test_constant_table_admits_no_divergence_in_the_first_round(client):
+    model = ZERO_MODEL | {"table": np.full(100_000, 8000, np.float32)}
+    config = create_config((1, 1, 1e9 / 100_100**0.5))
+    client.submit_task(create_spec("table", config=config, **TWO_OF_THREE), model)
+
+    assert wait_for_steps(client, "table") == [1] * 3
+
+
+def test_change_of_an_integer_table_by_one_box_enters_the_mean(client):
+    model = {"weight": np.zeros(4, np.int64)}
+    client.submit_task(create_spec("histogram", config=create_config((0, 0, 30))), model)
+
+    assert wait_for_steps(client, "histogram") == [10] * 2
+
+
+def test_rounding_error_of_a_rejected_update_enters_no_later_version(client):
     config = create_config((0.01, 0.01, 100.1), jump_version=1, c_jump=0.01 / 100.1)
-    client.submit_task(create_spec("residual", config=config, **keys), ZERO_MODEL)
+    spec = create_spec("residual", config=config, encoding="bfloat16", **TWO_OF_THREE)
+    client.submit_task(spec, ZERO_MODEL)
 
     assert wait_for_steps(client, "residual") == pytest.approx([0.01] * 3, rel=0.01)
+    assert client.get_task("residual").site_update_counts["c"] > 0

@@ -6,7 +6,7 @@ from collections.abc import Sequence
 
 from lomara.core.context import Context
 from lomara.core.demand import get_latest_version
-from lomara.core.norm_sample import BoxNorm
+from lomara.core.norm_sample import MAX_SAMPLE_SIZE, MIN_SAMPLE_SIZE, BoxNorm
 from lomara.core.state import ClusterState, Job, Lease, NormRejection, Round
 from lomara.protocol.api import DominantBox
 from lomara.protocol.eligibility import is_job_offered
@@ -103,10 +103,19 @@ def record_excess(
     review_limits(context, job)
 
 
+def _get_min_sample_size(state: ClusterState, job: Job) -> int:
+    """In the first round, no earlier one shows how many boxes will take part."""
+    if get_latest_version(state, job) > 0:
+        return MIN_SAMPLE_SIZE
+    return max(MIN_SAMPLE_SIZE, job.spec.max_leases or MAX_SAMPLE_SIZE)
+
+
 def review_limits(context: Context, job: Job) -> None:
     """Update the medians, and end the backoff of each rejected box that the limits now admit."""
     state = context.state
-    job.norms.update_medians(_compute_initial_norm(job), job.spec.min_updates)
+    job.norms.update_medians(
+        _compute_initial_norm(job), job.spec.min_updates, _get_min_sample_size(state, job)
+    )
     if not job.norm_rejections:
         return
     limits = create_limits(state, job, [state.tasks[name].spec for name in job.tasks])

@@ -31,7 +31,7 @@ class NormSample(Struct):
     # By box name. A box enters at its grant, so the first boxes to report are no majority.
     boxes: dict[str, BoxNorm] = {}
     fraction: float = 1.0  # Of all box names, those that the sample includes.
-    eligible_box_count: int = 0  # At the last grant, up to MIN_SAMPLE_SIZE.
+    eligible_box_count: int = 0  # At the last grant, up to MAX_SAMPLE_SIZE.
     median_norm: float | None = None  # None until a majority has moved it.
     median_sample_count: int = 0  # 0 until a majority has reported.
 
@@ -47,16 +47,17 @@ class NormSample(Struct):
                 self.fraction *= _SHRINK_FACTOR
                 self.boxes = {name: x for name, x in self.boxes.items() if self._is_sampled(name)}
 
-    def update_medians(self, initial_norm: float, min_updates: int) -> None:
+    def update_medians(self, initial_norm: float, min_updates: int, min_size: int) -> None:
         """Move median_norm as far as more than half of the boxes agree, and no further.
 
         A box without a norm agrees with the current value, and one without samples is not counted.
+        Eligible boxes without a lease fill the sample up to min_size.
         """
         items = self.boxes.values()
         reported_counts = [item.sample_count for item in items if item.sample_count is not None]
         sample_counts = list(filter(None, reported_counts))
         empty_count = len(reported_counts) - len(sample_counts)
-        box_count = max(len(items), self.eligible_box_count) - empty_count
+        box_count = max(len(items), min(self.eligible_box_count, min_size)) - empty_count
         majority_count = max(box_count, min(min_updates, MIN_SAMPLE_SIZE)) // 2 + 1
         if len(sample_counts) < majority_count:
             return

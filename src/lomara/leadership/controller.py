@@ -26,7 +26,7 @@ from lomara.core.commands import (
 )
 from lomara.core.context import Context
 from lomara.core.machine import apply_command
-from lomara.core.norm_sample import MIN_SAMPLE_SIZE
+from lomara.core.norm_sample import MAX_SAMPLE_SIZE
 from lomara.core.observer import ObserverPair
 from lomara.core.splits import plan_member_split
 from lomara.core.state import ClusterState, Job, Lease
@@ -343,7 +343,7 @@ class Controller:
                 continue
             decision.upload_worker = upload_worker
             supply = scheduler.jobs[job.name].supply
-            decision.eligible_box_count = min(supply.box_count, MIN_SAMPLE_SIZE)
+            decision.eligible_box_count = min(supply.box_count, MAX_SAMPLE_SIZE)
             if not self._apply_decision(decision):
                 continue
             lease = state.boxes[decision.box].leases[job.leases[decision.box]]

@@ -1,0 +1,70 @@
+"""A real gateway applies its tickets' limits, and with min_sum_size lets no single norm leave."""
+
+import asyncio
+
+import msgspec
+import numpy as np
+import pytest
+from support.gateways import submit_task
+from support.waiting import wait_until
+
+from lomara.protocol.box import Receipt
+
+pytestmark = pytest.mark.slow
+
+MODEL = {"weight": np.zeros(1, np.float32), "count": np.array(5)}  # A step is its update's norm.
+
+
+async def connect_boxes(create_box, site, box_count):
+    boxes = [await create_box(site, index) for index in range(box_count)]
+    for box in boxes:
+        await box.connect()
+    return boxes
+
+
+async def train_once(box, step):
+    await box.start_lease()
+    return await (await box.upload(step)).wait_for_answer()
+
+
+async def train_until_acknowledged(box, step):
+    while not isinstance(await train_once(box, step), Receipt):
+        pass
+
+
+@pytest.mark.parametrize("min_sum_size", [1, 3])
+@pytest.mark.parametrize("steps", [(1e6, 2e6, 1), (1, 1, 200)], ids=["majority", "large"])
+async def test_correct_updates_beyond_the_first_limit_enter_with_their_weights(
+    client, start_gateway, create_box, steps, min_sum_size
+):
+    name = f"retry-{steps[2]}-{min_sum_size}"
+    start_gateway(name, min_sum_size=min_sum_size, hold_seconds=0)
+    boxes = await connect_boxes(create_box, name, 3)
+    submit_task(client, name, MODEL, min_updates=3, target_updates=3)
+
+    async with asyncio.timeout(60):
+        await asyncio.gather(*map(train_until_acknowledged, boxes, steps))
+
+    await asyncio.to_thread(wait_until, lambda: client.get_version(name).number == 1)
+    assert client.pull_model(name).to_numpy()["weight"] == pytest.approx(np.mean(steps))
+
+
+@pytest.mark.parametrize(("min_sum_size", "expected_norm"), [(1, pytest.approx(765432)), (2, None)])
+async def test_rejected_norm_leaves_the_site_only_without_min_sum_size(
+    client, start_gateway, create_box, min_sum_size, expected_norm
+):
+    name = f"faulty-{min_sum_size}"
+    gateway = start_gateway(name, min_sum_size=min_sum_size, hold_seconds=0)
+    faulty, *others = await connect_boxes(create_box, name, 3)
+    submit_task(client, name, MODEL, min_updates=2, target_updates=2)
+
+    rejection = await train_once(faulty, 765432)
+    await asyncio.gather(*map(train_until_acknowledged, others, (1, 3)))
+
+    await asyncio.to_thread(wait_until, lambda: client.get_version(name).number == 1)
+    detail = client.get_task(name)
+    assert "norm 765432 exceeds" in rejection.message
+    assert [(x.box, x.norm) for x in detail.rejected_boxes] == [(faulty.name, expected_norm)]
+    assert (b"norm 765432" in msgspec.json.encode(detail)) == (expected_norm is not None)
+    assert faulty.name not in set().union(*gateway.list_sent_sums())
+    assert client.pull_model(name).to_numpy()["weight"] == 2
