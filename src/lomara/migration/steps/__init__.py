@@ -12,7 +12,7 @@ from msgspec import Struct
 from lomara.core.state import ClusterState, Job
 from lomara.migration.frozen.core import state as frozen
 from lomara.migration.frozen.core.context import Context as FrozenContext
-from lomara.migration.steps import evaluation_leases, update_limits
+from lomara.migration.steps import base_versions, evaluation_leases, update_limits
 
 # Each changes the state of format 3, and may use that format's rules.
 PREPARATIONS: list[Callable[[FrozenContext], None]] = [
@@ -30,4 +30,5 @@ DERIVED_FIELDS: dict[tuple[type[Struct], str], Callable[[Any], object]] = {
 COMPLETIONS: list[Callable[[frozen.ClusterState, ClusterState], None]] = [
     update_limits.start_norm_samples,
     evaluation_leases.reopen_evaluations,
+    base_versions.set_base_versions,
 ]
