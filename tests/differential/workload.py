@@ -44,7 +44,8 @@ def train_tensor(
         return np.asarray(base + generator.integers(5, 15, base.shape), base.dtype)
     target = 1 + generator.standard_normal(base.shape)
     if name.endswith("running_var"):
-        return np.maximum(target, 0).astype(base.dtype)  # Rounding can make a zero negative.
+        target[::2] = 0  # Constant channels, whose mean a rounding error can make negative.
+        return np.abs(target).astype(base.dtype)
     return (base + 0.3 * (target - base)).astype(base.dtype)
 
 
