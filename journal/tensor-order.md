@@ -28,12 +28,29 @@ earlier releases wrote, so nothing is migrated. The old and new readers agree on
 | Refuse any `values()` without an order | Breaks `sum(x.size for x in model.values())`, and Flower's `arrays_size_mod` and `ArrayRecord(state_dict)`, which loop over it. |
 | Compare the reply's key order with the message's | A network that loads a file by name also replies in its own order, and an app that repeats the keys passes. |
 | Run twice, in two orders | Doubles the work, and random training has no equal results. |
-| **Allow a loop over `values()`, and refuse a sequence** | Chosen. It reads the caller's bytecode, because `for` and `zip` call the same `__iter__`. The tests pass on Python 3.11 to 3.14. |
+| **Allow a loop over `values()`, and refuse a sequence** | Chosen. It reads the caller's bytecode, because `for` and `zip` call the same `__iter__`. |
 
-The first version allowed every `for` statement. `torch.nn.utils.parameters_to_vector` appends in one, and trained a scrambled
-vector, so a loop that builds a list is refused too.
+Positions taken from `keys()` or `items()` cannot be seen in any call on the model, nor can a false declaration. So each argument of
+`load_state_dict` is compared with the model, and is refused if it equals it exactly by position but not by name.
 
-Positions taken from `keys()` or `items()` cannot be seen in any call, nor can a false declaration. A second check therefore
+These are 23 positional and 17 named forms of NumPy, PyTorch and Flower trainers, on a `save_file` model with two equal shapes and
+40 parameters. The forms were written to find faults, so the counts are no frequencies.
+
+| Option | Positional, silently wrong | Named, refused or broken |
+| --- | --- | --- |
+| No check | 23 | 0 |
+| Refuse any `values()`, which needs no bytecode | 17 | 6 |
+| Refuse a sequence, and a loop that builds a list | 20 | 5 |
+| The same, and compare the network in a global forward hook | 3 | 7. The hook exhausts `torch.compile`'s recompilations, and fails `jit.trace`'s check. |
+| **Refuse a sequence, and compare in `load_state_dict`** | 4 | 0 |
+
+Recognizing a loop that builds a list was a wrong guess: it refused `[x.size for x in model.values()]`. Every loop is now allowed, except
+the one in `parameters_to_vector`. So are a `zip` with the keys, and the first element alone: `next(iter(...))` is 90 of the 3,045
+lines with `values()` in the development dependencies. The one instruction that is still read has no replacement, because
+`for x in model.values(): x += 1` and `a, b = model.values()` make the same calls on the model.
+
+The four that remain copy `items()` into `parameters()`, flatten by keys, or unpack a loop's result in NumPy. They get the sequence
+that was submitted, so all four are right for a plain dictionary. For a network of a real size, a last check
 correlates the result with the base version, by name and by position. Comparing distances was rejected: a BatchNorm mean that moves from 0 to 3,
 beside a variance that moves from 1 to 0, looks like a swap. With Adam on a small network, 20 seeds each:
 
@@ -43,8 +60,8 @@ beside a variance that moves from 1 to 0, looks like a swap. With Adam on a smal
 | 160 | 20 | 0 | 0 of 40 |
 | 2,176 | 20 | 16 | 0 of 40 |
 
-It takes 26 ms for BERT-base, and is skipped if the result has the model's order. It sees neither an evaluation nor a reply
-that repeats the received keys. Those remain a stated limit.
+It takes 26 ms for BERT-base, and is skipped if the result has the model's order. It is statistical, and stays only because
+nothing exact sees a copy into `parameters()`. It sees neither an evaluation nor a reply that repeats the received keys, which remain a stated limit.
 
 ## Real checkpoints
 

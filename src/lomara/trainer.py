@@ -7,7 +7,8 @@ A trainer is a function `train`, or a class or module with `train` and optional 
     train_merged(models: dict[str, Model], contexts: dict[str, TaskContext]) -> MergedResult
 """
 
-from collections.abc import Mapping, Sequence, ValuesView
+import copy
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 from types import MappingProxyType
@@ -17,7 +18,7 @@ from lomara.protocol.tasks import TrainerConfig
 from lomara.protocol.tensors import Array
 from lomara.protocol.tensors.arrays import create_state_dict
 from lomara.protocol.tensors.naming import TensorNaming, expand_tensors
-from lomara.protocol.tensors.positions import UnorderedStateDict, UnorderedValues
+from lomara.protocol.tensors.positions import UnorderedStateDict, UnorderedTensors
 
 if TYPE_CHECKING:
     import torch
@@ -37,14 +38,10 @@ class Model(dict[str, Array]):
 
     @classmethod
     def from_stored(cls, stored: Mapping[str, Array], naming: TensorNaming) -> "Model":
-        model = cls(expand_tensors(stored, naming))
-        model._naming = naming
-        model.is_ordered, model.ties = naming.is_ordered or len(model) == 1, naming.ties
+        model_type = cls if naming.is_ordered or len(naming.names) == 1 else _UnorderedModel
+        model = model_type(expand_tensors(stored, naming))
+        model._naming, model.ties = naming, naming.ties
         return model
-
-    def values(self) -> ValuesView[Array]:  # type: ignore[override]
-        """Without a declared order, the result can be looped over, but is not a sequence."""
-        return super().values() if self.is_ordered else UnorderedValues(self)
 
     def to_state_dict(self) -> "dict[str, torch.Tensor]":
         """Return a copy for `torch.nn.Module.load_state_dict`."""
@@ -57,6 +54,13 @@ class Model(dict[str, Array]):
         if self.is_ordered:
             return create_state_dict(tensors, self._naming)
         return UnorderedStateDict(tensors)
+
+
+class _UnorderedModel(UnorderedTensors, Model):
+    is_ordered = False
+
+    def copy(self) -> Model:
+        return copy.copy(self)
 
 
 @dataclass(frozen=True, kw_only=True)

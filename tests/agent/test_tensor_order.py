@@ -75,11 +75,11 @@ def test_unequal_shapes_also_need_a_declared_order(tmp_path, entry, network):
 def test_positional_evaluation_uses_the_order_of_its_own_lease(tmp_path):
     model = encode_network(torch_apps.SquareNetwork(), "save_file", tmp_path)
 
-    for order, expected_loss in ((SQUARE_ORDER, 1.0), (SQUARE_ORDER[::-1], 3.0)):
-        reply, _ = run_lease(tmp_path, "zipping_app", model, evaluate=True, tensor_order=order)
-        assert reply.evaluation.scalars == {"task": {"loss": expected_loss}}
-    with pytest.raises(LomaraError, match="`tensor_order`"):
-        run_lease(tmp_path, "zipping_app", model, evaluate=True)
+    reply, _ = run_lease(tmp_path, "zipping_app", model, evaluate=True, tensor_order=SQUARE_ORDER)
+    assert reply.evaluation.scalars == {"task": {"loss": 1.0}}
+    for order in (SQUARE_ORDER[::-1], None):
+        with pytest.raises(LomaraError, match="`tensor_order`"):
+            run_lease(tmp_path, "zipping_app", model, evaluate=True, tensor_order=order)
 
 
 @pytest.mark.parametrize("source", UNDECLARED_SOURCES)
@@ -116,6 +116,39 @@ def test_tensor_order_with_other_names_fails_the_lease(tmp_path):
 
     with pytest.raises(WorkError, match="invalid_tensor_order"):
         run_lease(tmp_path, "SquareClient", model, tensor_order=("stem", "body", "head"))
+
+
+@pytest.mark.parametrize("dtype", ["float32", "float16"])
+@pytest.mark.parametrize("evaluate", [False, True])
+def test_network_that_is_loaded_from_items_needs_its_order(tmp_path, evaluate, dtype):
+    model = encode_network(torch_apps.SquareNetwork(), "save_file", tmp_path)
+    load_state_dict = torch.nn.Module.load_state_dict
+
+    with pytest.raises(LomaraError, match=r"'a_head' as 'stem'.*`tensor_order`"):
+        run_lease(tmp_path, "ItemsTrainer", model, evaluate=evaluate, dtype=dtype)
+
+    assert torch.nn.Module.load_state_dict is load_state_dict
+    _, deltas = run_lease(tmp_path, "ItemsTrainer", model, tensor_order=SQUARE_ORDER, dtype=dtype)
+    assert_doubled(model, deltas)
+
+
+def test_tensor_order_that_is_not_the_networks_fails_the_lease(tmp_path):
+    model = encode_network(torch_apps.SquareNetwork(), "save_file", tmp_path)
+
+    with pytest.raises(LomaraError, match="`tensor_order`"):
+        run_lease(tmp_path, "SquareClient", model, tensor_order=tuple(sorted(SQUARE_ORDER)))
+
+
+def test_loading_one_tensor_under_two_names_is_no_swap(tmp_path):
+    model = encode_network(torch_apps.SquareNetwork(), "save_file", tmp_path)
+
+    _, deltas = run_lease(tmp_path, "train_after_copying_stem", model)
+
+    assert {name: delta.mean() for name, delta in deltas.items()} == {
+        "stem": 1,
+        "body": 0,
+        "a_head": 3,
+    }
 
 
 def create_random_model(metadata=None):

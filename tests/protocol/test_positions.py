@@ -21,12 +21,12 @@ def unpack_values(model):
     return first, second
 
 
-def append_values(model):
-    arrays = []
+def append_sizes(model):
+    sizes = []
     for array in model.values():
-        array += 1
-        arrays.append(array)
-    return arrays
+        assert array.ndim == 1
+        sizes.append(len(array))
+    return sizes
 
 
 def loop_over_pairs(model):
@@ -39,14 +39,13 @@ def loop_over_pairs(model):
     "read_model",
     [
         unpack_values,
-        append_values,
         loop_over_pairs,
         lambda model: list(model.values()),
         lambda model: list(reversed(model.values())),
         lambda model: [*model.values()],
         lambda model: dict(enumerate(model.values())),
-        lambda model: [array.ravel() for array in model.values()],
-        lambda model: [array for array in model.values() if array.ndim],
+        lambda model: list(model.copy().values()),
+        lambda model: dict(zip(sorted(model, reverse=True), model.values(), strict=True)),
         lambda model: list(copy.deepcopy(model).values()),
     ],
 )
@@ -65,6 +64,34 @@ def test_loop_over_values_needs_no_order():
 
     assert sum(array.sum() for array in model.values()) == 4 * 201
     assert {array.dtype for array in model.values()} == {np.dtype(np.float64)}
+
+
+@pytest.mark.parametrize("is_state_dict", [False, True])
+@pytest.mark.parametrize(
+    ("read_model", "expected"),
+    [
+        (append_sizes, [2, 2]),
+        (lambda model: [len(array) for array in model.values()], [2, 2]),
+        (lambda model: next(iter(model.values())).shape, (2,)),
+        (lambda model: list(dict(zip(model, model.values(), strict=True))), ["a", "b"]),
+        (lambda model: list(dict(zip(model.keys(), model.values(), strict=True))), ["a", "b"]),
+    ],
+)
+def test_trainer_that_reads_by_name_can_use_values(read_model, expected, is_state_dict):
+    model = create_model()
+    if is_state_dict:
+        pytest.importorskip("torch")
+        model = model.to_state_dict()
+
+    assert read_model(model) == expected
+
+
+@pytest.mark.parametrize("copy_tensors", [copy.copy, copy.deepcopy, lambda tensors: tensors.copy()])
+def test_copy_of_a_state_dict_has_no_order_either(copy_tensors):
+    pytest.importorskip("torch")
+
+    with pytest.raises(LomaraError, match="`tensor_order`"):
+        list(copy_tensors(create_model().to_state_dict()).values())
 
 
 def test_single_tensor_needs_no_order():

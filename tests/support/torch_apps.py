@@ -138,6 +138,28 @@ def train_by_key_position(model, context):
     )
 
 
+class ItemsTrainer:
+    """It takes positions from items(), and returns the received names."""
+
+    def _load_network(self, model, context):
+        arrays = [array.astype(context.config["dtype"]) for _, array in model.items()]
+        return load_arrays(SquareNetwork(), arrays)
+
+    def train(self, model, context):
+        tensors = double_parameters(self._load_network(model, context)).state_dict().values()
+        return TrainResult(dict(zip(model, tensors, strict=True)), 5)
+
+    def evaluate(self, model, context):
+        return EvaluationResult(5, {"loss": self._load_network(model, context).stem.mean().item()})
+
+
+def train_after_copying_stem(model, context):
+    """It loads by name and in its own order, but sets one tensor to another, as for a teacher."""
+    tensors = model.to_state_dict()
+    state_dict = {"stem": tensors["stem"], "body": tensors["stem"], "a_head": tensors["a_head"]}
+    return TrainResult(double_state_dict(SquareNetwork(), state_dict), 5)
+
+
 def train_by_own_names(model, context):
     """It returns its own order, after a change that is larger than the tensors."""
     noise = torch.randn(2, 64, generator=torch.Generator().manual_seed(context.config["seed"]))

@@ -7,8 +7,9 @@ from lomara.protocol.tasks import ModelInfo, TaskSpec
 TENSOR_ORDER_ERROR = "tensor_order"
 INVALID_TENSOR_ORDER_ERROR = "invalid_tensor_order"
 TENSOR_NAMES_ERROR = "tensor_names"
-# What a private task and an earlier release's agent report instead of TENSOR_ORDER_ERROR.
-_UNSPECIFIC_ERRORS = ("trainer_failed", "LomaraError")
+# What a private task and an earlier release's agent report instead of TENSOR_ORDER_ERROR, and what
+# NumPy and PyTorch raise if a position that was taken from the keys has another shape.
+_UNSPECIFIC_ERRORS = ("trainer_failed", "LomaraError", "ValueError", "RuntimeError")
 
 
 def list_error_advice(

@@ -6,6 +6,7 @@ import logging
 import math
 import operator
 import re
+import sys
 from collections.abc import Callable, Container, Mapping
 from pathlib import Path
 from typing import TypeVar
@@ -23,7 +24,7 @@ from lomara.agent.training.messages import (
     WorkReply,
     WorkRequest,
 )
-from lomara.agent.training.naming import convert_trained_model, read_task_naming
+from lomara.agent.training.naming import arrange_tensors, convert_trained_model, read_task_naming
 from lomara.agent.work import WorkError
 from lomara.grouping.affinity import measure_cosine_affinity
 from lomara.protocol.error_advice import TENSOR_ORDER_ERROR
@@ -82,6 +83,18 @@ class Execution:
         }
 
     def run(self) -> WorkReply:
+        if "torch" not in sys.modules:
+            return self._run_trainer()
+        from lomara.agent.training.state_dict_loads import check_state_dict_loads
+
+        bases = [
+            arrange_tensors(self._load_stored_tensors(task), naming)
+            for task, naming in self._namings.items()
+        ]
+        with check_state_dict_loads(bases):
+            return self._run_trainer()
+
+    def _run_trainer(self) -> WorkReply:
         if self._request.train:
             update = self._save_update(self._train_models())
             error_type = None if self._member_error is None else get_error_type(self._member_error)

@@ -5,7 +5,7 @@ It sends the messages of Flower's FedAvg strategy. Arrays are in the order of th
 
 import secrets
 import time
-from collections.abc import Mapping, ValuesView
+from collections.abc import Mapping
 from typing import Any, Self, cast
 
 import msgspec
@@ -41,7 +41,7 @@ from flwr.compat.common import recorddict_compat
 from flwr.proto.recorddict_pb2 import RecordDict as RecordDictProto
 
 from lomara.protocol.tensors.naming import is_positional
-from lomara.protocol.tensors.positions import UnorderedValues, create_order_error
+from lomara.protocol.tensors.positions import UnorderedTensors, create_order_error
 from lomara.runtime.files import write_file_atomically
 from lomara.trainer import EvaluationResult, Model, TaskContext, Tensors, TrainResult
 
@@ -122,7 +122,8 @@ class _RecordTrainer:
         self, message_type: str, model: Model, context: TaskContext
     ) -> tuple[RecordDict, bytes]:
         config = _create_config_record(context)
-        content = RecordDict({"arrays": _ModelRecord(model), "config": config})
+        record_type = _ModelRecord if model.is_ordered else _UnorderedRecord
+        content = RecordDict({"arrays": record_type(model), "config": config})
         try:
             return _call_app(self._app, message_type, content, context)
         except _ReplyError as error:
@@ -144,9 +145,6 @@ class _ModelRecord(ArrayRecord):
         super().__init__({name: Array(array) for name, array in model.items()})
         self._model = model
 
-    def values(self) -> ValuesView[Array]:
-        return super().values() if self._model.is_ordered else UnorderedValues(self)
-
     def to_numpy_ndarrays(self, *, keep_input: bool = True) -> NDArrays:
         _require_order(self._model, "the app or one of its mods calls to_numpy_ndarrays")
         return super().to_numpy_ndarrays(keep_input=keep_input)
@@ -158,6 +156,10 @@ class _ModelRecord(ArrayRecord):
         record = super().copy()
         record._model = self._model
         return record
+
+
+class _UnorderedRecord(UnorderedTensors, _ModelRecord):
+    pass
 
 
 class _ReplyError(RuntimeError):

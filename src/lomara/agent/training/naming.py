@@ -41,8 +41,13 @@ def convert_trained_model(
         untied = drop_tied_tensors(arrays, naming)
     except LomaraError as error:
         raise WorkError("invalid_tensors") from error
-    check_trained_names({x: stored[naming.ties.get(x, x)] for x in naming.names}, arrays)
+    check_trained_names(arrange_tensors(stored, naming), arrays)
     return untied
+
+
+def arrange_tensors(stored: Mapping[str, Array], naming: TensorNaming) -> dict[str, Array]:
+    """Return the tensors as the trainer receives them, but without copying the tied ones."""
+    return {name: stored[naming.ties.get(name, name)] for name in naming.names}
 
 
 def _check_renamed_tensors(trained_names: Collection[str], naming: TensorNaming) -> None:

@@ -1,15 +1,15 @@
 """Keeps a trainer from reading tensors by position when their order was not declared."""
 
+import copy
 import dis
 import math
 import sys
 from bisect import bisect_right
 from collections import OrderedDict
-from collections.abc import Iterator, Mapping, Sequence, ValuesView
-from functools import lru_cache
+from collections.abc import Callable, Iterator, KeysView, Mapping, Sequence, ValuesView
 from itertools import accumulate, pairwise
-from types import CodeType
-from typing import Any, NamedTuple
+from types import FrameType
+from typing import Any, NamedTuple, Self
 
 import numpy as np
 
@@ -35,51 +35,61 @@ def create_order_error(cause: str) -> TensorOrderError:
     )
 
 
-class UnorderedValues(ValuesView[Any]):
-    """Tensors that can be looped over, but not listed, unpacked, zipped or enumerated.
+class UnorderedTensors:
+    """A mixin for the mappings that a trainer gets if the model's order was not declared."""
 
-    A loop, as in `sum(x.size for x in model.values())`, treats every tensor alike, and trainers
-    that read by name have such loops. Python calls the same `__iter__` for a loop and for `zip` or
-    `list`, so only the caller's instruction tells them apart. Any other instruction is refused.
-    """
+    items: Callable[..., Any]
+    current_name: str | None = None  # The latest name from an unfinished iterator over the keys.
+
+    def __iter__(self) -> Iterator[str]:
+        try:
+            for name, _ in self.items():
+                self.current_name = name
+                yield name
+        finally:
+            self.current_name = None
+
+    def keys(self: Any) -> Any:
+        return KeysView(self)
+
+    def values(self: Any) -> Any:
+        return UnorderedValues(self)
+
+
+class UnorderedValues(ValuesView[Any]):
+    """Tensors that can be looped over or zipped with their names, but are no sequence."""
+
+    _mapping: UnorderedTensors
 
     def __iter__(self) -> Iterator[Any]:
-        caller = sys._getframe(1)
-        if dis.opname[caller.f_code.co_code[caller.f_lasti]] != "GET_ITER":
-            raise create_order_error("the trainer uses values() as a sequence")
-        return self._iterate_values()
+        return self._iterate_values(is_loop=_is_starting_loop(sys._getframe(1)))
 
     def __reversed__(self) -> Iterator[Any]:
         raise create_order_error("the trainer reverses values()")
 
-    def _iterate_values(self) -> Iterator[Any]:
-        consumer = sys._getframe(1)
-        if _is_building_list(consumer.f_code, consumer.f_lasti):
-            raise create_order_error("the trainer builds a list from values()")
-        yield from super().__iter__()
+    def _iterate_values(self, *, is_loop: bool) -> Iterator[Any]:
+        for index, (name, tensor) in enumerate(self._mapping.items()):
+            # next(iter(values())) is the usual way to get any one tensor, as for its dtype.
+            if not (is_loop or index == 0 or name == self._mapping.current_name):
+                raise create_order_error("the trainer uses values() as a sequence")
+            yield tensor
 
 
-@lru_cache(maxsize=256)
-def _is_building_list(code: CodeType, offset: int) -> bool:
-    """Whether the instruction at `offset` heads a list comprehension, or a loop with `append`."""
-    instructions = list(dis.get_instructions(code))
-    loop = [item for item in instructions if item.offset <= offset][-1]
-    if loop.opname != "FOR_ITER":
-        return False
-    body = [
-        item
-        for item in instructions
-        if offset < item.offset < loop.argval
-        and item.opname not in ("JUMP_BACKWARD", "EXTENDED_ARG")
-    ]
-    return body[-1].opname == "LIST_APPEND" or any(item.argval == "append" for item in body)
+def _is_starting_loop(frame: FrameType) -> bool:
+    """Whether `frame` starts a `for`, other than that in which PyTorch concatenates tensors.
+
+    Python calls the same `__iter__` for `list` or `zip`, so only the instruction tells them apart.
+    """
+    instruction = dis.opname[frame.f_code.co_code[frame.f_lasti]]
+    return instruction == "GET_ITER" and frame.f_code.co_name != "parameters_to_vector"
 
 
-class UnorderedStateDict(OrderedDict[str, Any]):
-    """The state_dict that a trainer gets if the order was not declared."""
+class UnorderedStateDict(UnorderedTensors, OrderedDict[str, Any]):
+    def __copy__(self) -> Self:
+        return self.copy()
 
-    def values(self) -> ValuesView[Any]:  # type: ignore[override]
-        return UnorderedValues(self)
+    def __deepcopy__(self, memo: dict[int, Any]) -> Self:
+        return type(self)(copy.deepcopy(dict(self), memo))
 
     def __reduce__(self) -> str | tuple[Any, ...]:
         """Pickle as an OrderedDict, because torch.load refuses a class that it does not know."""

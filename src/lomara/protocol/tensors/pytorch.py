@@ -15,6 +15,11 @@ from lomara.protocol.tensors.dtypes import DTYPES, Array
 _NUMPY_DTYPES = {f"torch.{dtype.name}": dtype for dtype in DTYPES.values()}
 
 
+def has_dense_data(tensor: torch.Tensor) -> bool:
+    is_dense = tensor.layout == torch.strided and not tensor.is_nested
+    return is_dense and not (torch.nn.parameter.is_lazy(tensor) or tensor.is_meta)
+
+
 def convert_to_array(name: str, tensor: object) -> Array:
     """Return the tensor's values. A contiguous CPU tensor shares its memory with the result."""
     if not isinstance(tensor, torch.Tensor):
@@ -22,8 +27,7 @@ def convert_to_array(name: str, tensor: object) -> Array:
     dtype = _NUMPY_DTYPES.get(str(tensor.dtype))
     if dtype is None:
         raise LomaraError("invalid", f"tensor {name!r} has unsupported dtype {tensor.dtype}")
-    is_dense = tensor.layout == torch.strided and not tensor.is_nested
-    if torch.nn.parameter.is_lazy(tensor) or tensor.is_meta or not is_dense:
+    if not has_dense_data(tensor):
         raise LomaraError("invalid", f"tensor {name!r} is sparse or has no data; expected dense")
     if tensor.numel() == 0:
         return np.empty(tuple(tensor.shape), dtype)
