@@ -8,6 +8,7 @@ import pytest
 from lomara.client.models import encode_model
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.tensors import parse_layout, serialize_tensors, view_tensors
+from lomara.protocol.tensors.naming import read_naming
 
 INDEX_NAME = "model.safetensors.index.json"
 SHARD_NAMES = {"a": "model-00001-of-00002.safetensors", "b": "model-00002-of-00002.safetensors"}
@@ -76,3 +77,11 @@ def test_index_that_does_not_match_its_shards_is_refused(directory, changes, exp
 
     with pytest.raises(LomaraError, match=expected):
         encode_model(directory / INDEX_NAME)
+
+
+def test_ties_in_the_index_are_kept(directory):
+    """huggingface_hub writes a sharded model's ties into the index, beside its numeric sizes."""
+    index = {"metadata": {"total_size": 16, "decoder.weight": "a"}, "weight_map": SHARD_NAMES}
+    (directory / INDEX_NAME).write_text(json.dumps(index))
+
+    assert read_naming(parse_layout(encode_model(directory))).ties == {"decoder.weight": "a"}

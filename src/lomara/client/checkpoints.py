@@ -26,6 +26,7 @@ _SHARD_NAME = re.compile(r"-\d{5,}-of-(?P<count>\d{5,})(\.\w+)?\.safetensors\Z")
 
 class _Index(msgspec.Struct):
     weight_map: dict[str, str]  # The file name of each tensor.
+    metadata: dict[str, object] | None = None  # huggingface_hub records the ties here.
 
 
 def read_checkpoint(path: Path) -> memoryview:
@@ -76,7 +77,7 @@ def _list_files(directory: Path, pattern: str) -> list[Path]:
 
 def _find_model_path(directory: Path) -> Path:
     index_paths = _list_files(directory, _INDEX_PATTERN)
-    shard_names = {name for path in index_paths for name in _read_weight_map(path).values()}
+    shard_names = {name for path in index_paths for name in _read_index(path).weight_map.values()}
     files = _list_files(directory, "*.safetensors")
     candidates = index_paths + [path for path in files if path.name not in shard_names]
     if len(candidates) != 1:
@@ -91,7 +92,7 @@ def _find_model_path(directory: Path) -> Path:
 
 def _check_not_shard(path: Path) -> None:
     for index_path in _list_files(path.parent, _INDEX_PATTERN):
-        shard_names = set(_read_weight_map(index_path).values())
+        shard_names = set(_read_index(index_path).weight_map.values())
         if path.name in shard_names and len(shard_names) > 1:
             raise LomaraError(
                 "invalid",
@@ -106,9 +107,9 @@ def _check_not_shard(path: Path) -> None:
         )
 
 
-def _read_weight_map(index_path: Path) -> dict[str, str]:
+def _read_index(index_path: Path) -> _Index:
     try:
-        return msgspec.convert(json.loads(index_path.read_bytes()), _Index).weight_map
+        return msgspec.convert(json.loads(index_path.read_bytes()), _Index)
     except ValueError as error:
         raise LomaraError(
             "invalid", f"{index_path.name} is not the index of a sharded checkpoint: {error}"
@@ -125,11 +126,12 @@ def _map_shard(directory: Path, file_name: str) -> memoryview:
 
 
 def _join_shards(index_path: Path) -> memoryview:
-    weight_map = _read_weight_map(index_path)
+    index = _read_index(index_path)
+    weight_map = index.weight_map
     shards = {x: _map_shard(index_path.parent, x) for x in sorted(set(weight_map.values()))}
     _check_size(sum(len(content) - get_header_size(content) for content in shards.values()))
     tensors: dict[str, Array] = {}
-    metadata: dict[str, str] = {}
+    metadata = {key: text for key, text in (index.metadata or {}).items() if isinstance(text, str)}
     for file_name, content in shards.items():
         stored = view_tensors(content)
         listed_names = {name for name in weight_map if weight_map[name] == file_name}
