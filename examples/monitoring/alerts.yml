@@ -43,6 +43,13 @@ groups:
         annotations:
           summary: "{{ $value }} blobs lack copies. Restart or replace the failed node."
 
+      - alert: LomaraZoneCannotBeLost
+        expr: min by (zone) (lomara_zone_can_be_lost) == 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "The cluster cannot lose zone {{ $labels.zone }}. `lomara status` says why."
+
       - alert: LomaraSpoolExhausted
         expr: max by (worker) (lomara_worker_reserved_bytes >= 0.9 * lomara_worker_spool_bytes)
         for: 10m

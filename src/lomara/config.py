@@ -7,6 +7,7 @@ and the ticket secret. It contains no absolute path, so it can be copied to anot
 import contextlib
 import os
 import time
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import cached_property
 from pathlib import Path
@@ -16,6 +17,7 @@ from msgspec import UNSET, Meta, Struct, UnsetType
 
 from lomara.protocol.addresses import LOOPBACK_HOST, format_address, is_loopback
 from lomara.protocol.errors import LomaraError
+from lomara.protocol.validation import convert_table
 from lomara.protocol.values import Name, PositiveFloat, PositiveInt
 from lomara.runtime.paths import expand_path
 from lomara.runtime.toml import load_toml
@@ -94,6 +96,27 @@ def check_aggregator_count(coordinator_count: int, aggregator_count: int | None)
         raise LomaraError("invalid", f"{shortage}, got --aggregators {aggregator_count}")
 
 
+def check_zones(zones: Mapping[str, str], node_names: Sequence[str]) -> None:
+    """Check an operator's zones, by node name, for a cluster of node_names."""
+    if problem := _describe_zone_problem(zones, node_names):
+        raise LomaraError("invalid", f"expected {problem}")
+    convert_table(zones, dict[str, Name], "zones")
+
+
+def _describe_zone_problem(zones: Mapping[str, str], node_names: Sequence[str]) -> str:
+    """Return what was expected instead of `zones`, or an empty string if they are valid."""
+    if unknown_names := [name for name in zones if name not in node_names]:
+        return f"zones only for the cluster's nodes, but it has none named {unknown_names[0]!r}"
+    if zones and (missing_names := [name for name in node_names if name not in zones]):
+        return f"a zone for every node or for none, but got none for {', '.join(missing_names)}"
+    spellings: dict[str, str] = {}
+    for zone in zones.values():
+        # A misspelt zone would count as a second one, and take both copies of a blob.
+        if (other := spellings.setdefault(zone.lower(), zone)) != zone:
+            return f"one spelling of each zone, got {other!r} and {zone!r}"
+    return ""
+
+
 class NodeSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """What every node knows about one node."""
 
@@ -149,6 +172,8 @@ class ClusterConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     group_commit: bool = True
     # Of the certificates of removed nodes. An earlier release refuses the key, so it may be absent.
     revoked_node_serials: tuple[str, ...] | UnsetType = UNSET
+    # By node name. It is no part of NodeSpec, whose change stops the node.
+    zones: dict[Name, Name] | UnsetType = UNSET
     nodes: tuple[NodeSpec, ...]
 
     def __post_init__(self) -> None:
@@ -166,6 +191,13 @@ class ClusterConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
             for host in (node.host, node.peer_host or node.host):
                 if not is_loopback(host):
                     raise ValueError(f"Expected loopback hosts with insecure=true, got {host!r}")
+        if problem := _describe_zone_problem(self.node_zones, names):
+            raise ValueError(f"Expected {problem}")
+
+    @property
+    def node_zones(self) -> dict[str, str]:
+        """The zone of every node, or an empty dictionary."""
+        return self.zones or {}
 
     @property
     def coordinators(self) -> list[NodeSpec]:
@@ -185,6 +217,10 @@ class ClusterConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     def coordinator_addresses(self) -> tuple[str, ...]:
         """The public HTTPS addresses."""
         return tuple(node.get_public_address(COORDINATOR_PORT) for node in self.coordinators)
+
+    def describe_roles(self, node: NodeSpec) -> str:
+        zone = self.node_zones.get(node.name)
+        return ", ".join(node.roles) + (f" in zone {zone}" if zone else "")
 
     def check_certificate(self, identity: Identity) -> None:
         if identity.serial in (self.revoked_node_serials or ()):

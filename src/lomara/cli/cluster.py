@@ -1,4 +1,4 @@
-"""`lomara cluster`: add, drain, remove and replace nodes, and recover a lost quorum."""
+"""`lomara cluster`: add, relabel, drain, remove and replace nodes, and recover a lost quorum."""
 
 from collections.abc import Awaitable, Callable
 from pathlib import Path
@@ -13,6 +13,7 @@ from lomara.cli.options import (
     ProfileOption,
 )
 from lomara.cli.output import print_json, print_warning
+from lomara.cli.zones import parse_labels, print_zone_warnings
 from lomara.protocol.errors import LomaraError
 
 if TYPE_CHECKING:
@@ -48,6 +49,16 @@ def _run_operation(
     return asyncio.run(run())
 
 
+def _change_nodes(
+    directory: Path, operation: Callable[["ClusterOperator"], Awaitable[Result]]
+) -> Result:
+    from lomara.config import load_cluster_config
+
+    result = _run_operation(directory, operation)
+    print_zone_warnings(load_cluster_config(directory))
+    return result
+
+
 def _print_start_instruction(node_directory: Path) -> None:
     print(f"Copy {node_directory} to the node's machine and run `lomara node DIRECTORY` there.")
 
@@ -76,6 +87,7 @@ def add_node(
     coordinator: Annotated[bool, typer.Option(help="Give the node this role.")] = False,
     aggregator: Annotated[bool, typer.Option(help="Give the node this role.")] = True,
     workers: Annotated[int, typer.Option(help="Worker processes.")] = 1,
+    zone: Annotated[str | None, typer.Option(help="Required in a cluster with zones.")] = None,
     listen: ListenOption = None,
     directory: ClusterDirectoryOption = DEFAULT_CLUSTER_DIRECTORY,
 ) -> None:
@@ -87,7 +99,9 @@ def add_node(
     table = {"name": name, "roles": roles, "worker_count": workers}
     node = convert_table(table, NodeSpec, "the new node")
     _print_start_instruction(
-        _run_operation(directory, lambda operator: operator.add_node(node, host, base_port, listen))
+        _change_nodes(
+            directory, lambda operator: operator.add_node(node, host, base_port, listen, zone)
+        )
     )
 
 
@@ -97,16 +111,37 @@ def replace_node(
     host: HostOption = None,
     base_port: BasePortOption = None,
     workers: Annotated[int | None, typer.Option(min=1, help="Default: unchanged.")] = None,
+    zone: Annotated[str | None, typer.Option(help="Default: unchanged.")] = None,
     listen: ListenOption = None,
     directory: ClusterDirectoryOption = DEFAULT_CLUSTER_DIRECTORY,
 ) -> None:
     """Create a new node directory for a lost node, at its old address or a new one."""
     _print_start_instruction(
-        _run_operation(
+        _change_nodes(
             directory,
-            lambda operator: operator.replace_node(name, host, base_port, listen, workers),
+            lambda operator: operator.replace_node(name, host, base_port, listen, workers, zone),
         )
     )
+
+
+@app.command("relabel")
+def relabel_nodes(
+    labels: Annotated[
+        list[str] | None,
+        typer.Argument(help="NODE=ZONE. A cluster without zones needs one for every node."),
+    ] = None,
+    clear: Annotated[bool, typer.Option("--clear", help="Remove every node's zone.")] = False,
+    directory: ClusterDirectoryOption = DEFAULT_CLUSTER_DIRECTORY,
+) -> None:
+    """Set the zones of nodes. They keep running, and the copies of blobs spread accordingly."""
+    if clear == bool(labels):
+        raise LomaraError("invalid", "expected either NODE=ZONE arguments or --clear")
+    zones = parse_labels(labels) if labels else None
+    cluster = _change_nodes(directory, lambda operator: operator.relabel_nodes(zones))
+    for node in cluster.nodes:
+        print(f"{node.name}: {cluster.describe_roles(node)}")
+    if zones:
+        print("`lomara status` says when each zone can be lost.")
 
 
 @app.command("drain")
@@ -144,7 +179,7 @@ def remove_node(
     directory: ClusterDirectoryOption = DEFAULT_CLUSTER_DIRECTORY,
 ) -> None:
     """Drain a node, running or lost, and remove it. A running node then exits."""
-    _run_operation(
+    _change_nodes(
         directory,
         lambda operator: operator.remove_node(name, timeout, accept_data_loss=accept_data_loss),
     )

@@ -6,6 +6,7 @@ import typer
 
 from lomara.cli.fleet import FleetOption
 from lomara.cli.options import DEFAULT_CLUSTER_DIRECTORY, ClusterDirectoryOption
+from lomara.cli.zones import ZonesOption, print_zone_warnings
 from lomara.protocol.addresses import LOOPBACK_HOST, is_loopback
 from lomara.protocol.errors import LomaraError
 
@@ -29,6 +30,7 @@ def initialize_cluster(
         list[str] | None,
         typer.Option(help="A node's DNS name or IP address, once per node. Default: loopback."),
     ] = None,
+    zones: ZonesOption = None,
     listen: Annotated[
         str, typer.Option(help="The address to bind; 0.0.0.0 for every interface.")
     ] = LOOPBACK_HOST,
@@ -46,8 +48,9 @@ def initialize_cluster(
     from lomara.deployment.initialize import create_cluster, plan_nodes
 
     check_aggregator_count(coordinators, aggregators)
+    zones = zones or []
     nodes = plan_nodes(
-        coordinators, aggregators, workers, base_port, host or (), separate_coordinators
+        coordinators, aggregators, workers, base_port, host or (), separate_coordinators, zones
     )
     for node in nodes:
         if is_loopback(listen) and not is_loopback(node.host):
@@ -58,10 +61,12 @@ def initialize_cluster(
             )
     settings = NodeSettings(listen_host=listen, etcd_binary=etcd, shared_port=shared_port)
     cluster = create_cluster(
-        directory, nodes, time_scale=time_scale, with_fleet=fleet, settings=settings
+        directory, nodes, zones=zones, time_scale=time_scale, with_fleet=fleet, settings=settings
     )
+    config = cluster.load_config()
     for node in nodes:
-        roles = ", ".join(node.roles)
+        roles = config.describe_roles(node)
         print(f"{node.get_public_address(0)} ({roles}): {cluster.get_node_directory(node.name)}")
+    print_zone_warnings(config)
     print(f"Operator profile: {cluster.operator_directory}")
     print("Copy each node directory to its machine and run `lomara node DIRECTORY` there.")

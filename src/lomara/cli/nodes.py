@@ -7,6 +7,7 @@ import typer
 
 from lomara.cli.fleet import FleetOption
 from lomara.cli.options import DEFAULT_CLUSTER_DIRECTORY, ClusterDirectoryOption
+from lomara.cli.zones import ZonesOption, print_zone_warnings
 
 
 def run_node(
@@ -30,6 +31,7 @@ def start_cluster(
     time_scale: Annotated[
         float | None, typer.Option(help="Cluster seconds per real second. Default: 1.")
     ] = None,
+    zones: ZonesOption = None,
     fleet: FleetOption = False,
 ) -> None:
     """Start a local cluster in the background, creating it on free ports if it is new."""
@@ -50,6 +52,12 @@ def start_cluster(
         ):
             if requested not in (None, actual):
                 raise LomaraError("conflict", f"{directory} exists with {option} {actual}")
+        if zones and zones != [config.node_zones.get(node.name) for node in config.nodes]:
+            raise LomaraError(
+                "conflict",
+                f"{directory} exists with other zones; start it without --zone, and run "
+                "`lomara cluster relabel`",
+            )
     else:
         check_aggregator_count(coordinators or 3, aggregators)
         cluster = LocalCluster.create(
@@ -57,6 +65,7 @@ def start_cluster(
             coordinators or 3,
             aggregators,
             workers or 1,
+            zones=zones or (),
             time_scale=1.0 if time_scale is None else time_scale,
         )
     if fleet and not cluster.directory.fleet_directory.exists():
@@ -68,8 +77,9 @@ def start_cluster(
         cluster.close()
         raise
     for node in cluster.config.nodes:
-        roles = ", ".join(node.roles)
+        roles = cluster.config.describe_roles(node)
         print(f"{node.name} ({roles}): {node.get_public_address(0)}")
+    print_zone_warnings(cluster.config)
     print(f"The cluster is up, with leader {status.leader}. Logs: {cluster.get_log_path('*')}")
 
 

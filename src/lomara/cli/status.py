@@ -11,6 +11,7 @@ from lomara.cli.output import (
     print_table,
     print_warning,
 )
+from lomara.cli.zones import describe_zones, print_zone_table
 from lomara.protocol.api import ClusterStatus
 
 
@@ -32,6 +33,7 @@ def _print_status(status: ClusterStatus) -> None:
             "boxes": f"{status.online_box_count} online of {status.box_count}",
             "tasks": f"{status.task_count}, with {status.lease_count} running leases",
             "blobs": f"{status.blob_count}, {_describe_copies(status)}",
+            **({"zones": describe_zones(status)} if status.zones else {}),
             **({"servers": _describe_servers(status)} if status.workers else {}),
         }
     )
@@ -52,6 +54,9 @@ def _print_status(status: ClusterStatus) -> None:
             for node in status.nodes
         ],
     )
+    if status.zones:
+        print()
+        print_zone_table(status.zones)
     for node in status.nodes:
         if node.problem:
             print_warning(f"node {node.name}: {node.problem}")
@@ -62,7 +67,8 @@ def _print_status(status: ClusterStatus) -> None:
 def _describe_copies(status: ClusterStatus) -> str:
     if status.leader is None:
         return "whose copies only a leader can count"
-    return f"{status.under_replicated_blob_count} with fewer than {status.copy_count} copies"
+    text = f"{status.under_replicated_blob_count} with fewer than {status.copy_count} copies"
+    return f"{text}, {status.unspread_blob_count} in too few zones" if status.zones else text
 
 
 def _describe_servers(status: ClusterStatus) -> str:

@@ -1,4 +1,4 @@
-"""The leader takes copy_count from etcd's node list, because its cluster.toml may be outdated."""
+"""The leader takes copy_count and the zones from etcd, because its cluster.toml may be outdated."""
 
 import asyncio
 import contextlib
@@ -9,7 +9,7 @@ from lomara.consensus.keys import CLUSTER_KEY
 from lomara.consensus.membership import decode_cluster
 from lomara.consensus.messages import get_key
 from lomara.coordinator.driver import Driver
-from lomara.core.commands import SetCopyCount
+from lomara.core.commands import SetCopyCount, SetZones
 from lomara.protocol.errors import LomaraError
 
 _LEADERSHIP_POLL_SECONDS = 0.1
@@ -25,7 +25,9 @@ async def follow_copy_count(driver: Driver, config: NodeConfig) -> None:
             with contextlib.suppress(LomaraError, OSError):
                 term = driver.get_term()
                 result = await client.read([get_key(CLUSTER_KEY)], _READ_TIMEOUT_SECONDS)
-                copy_count = (decode_cluster(result.get_value(0)) or config.cluster).copy_count
-                if term.is_active and copy_count != driver.controller.state.copy_count:
-                    await driver.execute(SetCopyCount(copy_count))
+                cluster = decode_cluster(result.get_value(0)) or config.cluster
+                if term.is_active and cluster.copy_count != driver.controller.state.copy_count:
+                    await driver.execute(SetCopyCount(cluster.copy_count))
+                if term.is_active and cluster.node_zones != driver.controller.state.zones:
+                    await driver.execute(SetZones(cluster.node_zones))
             await asyncio.sleep(_READ_INTERVAL_SECONDS)

@@ -7,6 +7,7 @@ from collections.abc import Awaitable, Callable, Collection
 
 from lomara.coordinator.driver import Driver
 from lomara.leadership.controller import Controller
+from lomara.protocol.copies import CopyRule
 from lomara.runtime.backoff import Backoff
 
 # Real seconds.
@@ -35,13 +36,20 @@ async def resign_when_isolated(
         nodes = _find_storage_nodes(driver.controller)
         state = driver.controller.state
         copy_count = state.copy_count
-        can_store = len(nodes - _find_failing_nodes(driver.controller)) >= copy_count
+        can_store = len(nodes - find_failing_nodes(driver.controller)) >= copy_count
         # Workers read only from the nodes that have a session with the leader.
         holders = {x for b in state.blobs.values() if nodes.isdisjoint(b.copies) for x in b.copies}
-        if can_store and not holders:
+        # Receipts would rest on one zone, although one of these nodes runs in a second.
+        rule = CopyRule(copy_count, state.zones)
+        second_zone_nodes = {
+            node
+            for node in state.zones.keys() - nodes - set(state.draining_nodes)
+            if rule.count_required_zones({node, *nodes}) > rule.count_required_zones(nodes)
+        }
+        if can_store and not holders and not second_zone_nodes:
             timeout.reset()
         elif any(
-            holders.intersection(x)
+            (holders | second_zone_nodes).intersection(x)
             if can_store
             else not nodes.issuperset(x) and len(nodes.union(x)) >= copy_count
             for x in await list_unlinked_nodes()
@@ -50,7 +58,9 @@ async def resign_when_isolated(
             if isolated_seconds >= timeout.seconds:
                 isolated_seconds = 0.0
                 timeout.advance()
-                problem = "which lack a blob" if can_store else f"too few to store {copy_count=}"
+                problem = "which lack a blob" if holders else "which are in one zone"
+                if not can_store:
+                    problem = f"too few to store {copy_count=}"
                 driver.resign(
                     f"it reaches the aggregators {sorted(nodes)}, {problem}, "
                     "while others reach a follower"
@@ -101,7 +111,7 @@ def _find_absent_sites(driver: Driver) -> set[str]:
     return set(state.gateway_sites).difference(linked_sites, driver.list_requesting_sites())
 
 
-def _find_failing_nodes(controller: Controller) -> set[str]:
+def find_failing_nodes(controller: Controller) -> set[str]:
     """Return the nodes that report failed stores, as with a full disk. They can still be read."""
     accounts = controller.credits.accounts
     return {

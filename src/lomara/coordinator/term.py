@@ -14,7 +14,7 @@ from lomara.consensus.log import RECOVERY_EPOCH_INCREMENT, LeadershipLost, Repli
 from lomara.coordinator.hours import list_clock_commands
 from lomara.coordinator.links import WorkerLink
 from lomara.coordinator.snapshots import SnapshotWriter
-from lomara.core.commands import RecordResignation, RestoreBackup, SetCopyCount
+from lomara.core.commands import RecordResignation, RestoreBackup, SetCopyCount, SetZones
 from lomara.leadership.controller import Controller
 from lomara.leadership.formats import encode_batch
 from lomara.protocol.errors import LomaraError
@@ -158,9 +158,11 @@ class Term:
         if epoch - self._controller.state.epoch >= RECOVERY_EPOCH_INCREMENT:
             self._controller.apply(RestoreBackup(create_history_id()))
         self._controller.start_epoch(epoch, self._config.name)
-        # The file may be outdated, so only follow_copy_count lowers copy_count.
+        # The file may be outdated, so only follow_copy_count lowers copy_count or changes zones.
         if self._controller.state.copy_count < (copy_count := self._config.cluster.copy_count):
             self._controller.apply(SetCopyCount(copy_count))
+        if not self._controller.state.zones and (zones := self._config.cluster.node_zones):
+            self._controller.apply(SetZones(zones))
         try:
             self._plan()
             while self._failure is None:

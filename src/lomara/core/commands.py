@@ -32,6 +32,10 @@ class SetCopyCount(Tagged):
     copy_count: int
 
 
+class SetZones(Tagged):
+    zones: dict[str, str]  # By node name.
+
+
 class StartSession(Tagged):
     info: WorkerInfo
     session: str
@@ -224,6 +228,7 @@ Command = (
     | StartEpoch
     | RecordResignation
     | SetCopyCount
+    | SetZones
     | StartSession
     | EndSession
     | ApplyReports

@@ -59,6 +59,8 @@ def apply_command(context: Context, command: commands.Command) -> None:
             pass
         case commands.SetCopyCount(copy_count):
             state.copy_count = copy_count
+        case commands.SetZones(zones):
+            state.zones = zones
         case commands.StartSession(info, session):
             boxes.start_session(context, info, session)
         case commands.EndSession(worker):

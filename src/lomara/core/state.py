@@ -420,6 +420,7 @@ class ClusterState(Struct):
     offline_reserved_bytes: dict[str, int] = {}  # Of the workers without a session.
     blobs: dict[str, StoredBlob] = {}
     draining_nodes: list[str] = []
+    zones: dict[str, str] = {}  # By node name. It is replaced, and never changed in place.
     enrolled_boxes: dict[str, str] = {}  # The site of each box name.
     enrolment_tokens: dict[str, EnrolmentToken] = {}  # By the token's SHA-256.
     revoked: dict[str, list[str]] = field(

@@ -30,6 +30,7 @@ from lomara.deployment.node import LOCK_FILE_NAME, find_node_pid
 from lomara.deployment.restored_access import RestoredAccess
 from lomara.leadership.formats import decode_snapshot, encode_snapshot, is_earlier_format
 from lomara.protocol import routes
+from lomara.protocol.copies import CopyRule
 from lomara.protocol.errors import RETRYABLE_CODES, LomaraError
 from lomara.protocol.tensors import compute_digest
 from lomara.protocol.values import Blob
@@ -209,10 +210,13 @@ def restore_backup(
     for node in cluster.coordinators:
         (data_directories[node.name] / BOOTSTRAP_FILE_NAME).unlink(missing_ok=True)
 
-    targets = [
-        (node.name, BlobStore(data_directories[node.name] / BLOB_DIRECTORY_NAME))
+    targets = {
+        node.name: BlobStore(data_directories[node.name] / BLOB_DIRECTORY_NAME)
         for node in cluster.aggregators
-    ]
+    }
+    rule = CopyRule(cluster.copy_count, cluster.node_zones)
+    # Consecutive names are in different zones, so rotating them fills the nodes evenly.
+    names = CopyRule(len(targets), rule.zones).choose_nodes(list(targets))
     for blob_index, blob in enumerate(state.blobs.values()):
         blob.copies, blob.former_holders = {}, ()
         if blob.id in missing_ids:
@@ -225,19 +229,20 @@ def restore_backup(
                 raise
             if accept_missing_blobs:
                 continue
-            for _, blob_store in targets:
+            for blob_store in targets.values():
                 blob_store.delete(state.blobs)  # The next restore needs empty directories.
             raise LomaraError(
                 "corrupt",
                 f"in {backup_directory}, {error.message}: {describe_blobs(state, [blob.id])}. Use "
                 "another backup, or pass --accept-missing-blobs to restore every intact blob",
             ) from error
-        for copy_index in range(cluster.copy_count):
-            name, blob_store = targets[(blob_index + copy_index) % len(targets)]
-            blob_store.write(Blob(blob.id, blob.digest, blob.size, []), data)
+        offset = blob_index % len(names)
+        for name in rule.choose_nodes(names[offset:] + names[:offset]):
+            targets[name].write(Blob(blob.id, blob.digest, blob.size, []), data)
             blob.copies[name] = state.time
     state.time_scale = cluster.time_scale
     state.draining_nodes = []
+    state.zones = cluster.node_zones
     state.recovered_positions = None  # The backup's positions may be another cluster's.
 
     # A disk from before the restore then counts as an empty one.

@@ -22,12 +22,14 @@ from lomara.config import (
     NodeRole,
     NodeSettings,
     NodeSpec,
+    check_zones,
     get_copy_count,
     get_min_aggregator_count,
     get_port_count,
     load_cluster_config,
 )
 from lomara.protocol.addresses import LOOPBACK_HOST, check_host, is_loopback
+from lomara.protocol.copies import CopyRule
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.validation import convert_table
 from lomara.runtime.files import write_file_atomically
@@ -217,28 +219,38 @@ def plan_nodes(
     base_port: int = DEFAULT_BASE_PORT,
     hosts: Sequence[str] = (),
     separate_coordinators: bool = False,
+    zones: Sequence[str] = (),
 ) -> list[NodeSpec]:
     """Name the nodes node0, node1, ... and give the first ones both roles.
 
     With `hosts`, node i is at hosts[i] and base_port. Without, the nodes take consecutive port
-    ranges on loopback. aggregator_count defaults to one per host, or one per coordinator.
+    ranges on loopback. aggregator_count defaults to one per host or zone, or one per coordinator.
     With separate_coordinators, the aggregators follow the coordinators, and no node has both roles.
+    Otherwise, if node i is in zones[i], the coordinators are spread evenly over the zones.
     """
     first_aggregator = coordinator_count if separate_coordinators else 0
     if aggregator_count is None:
-        aggregator_count = len(hosts) - first_aggregator if hosts else coordinator_count
+        listed_count = len(hosts or zones)
+        aggregator_count = listed_count - first_aggregator if listed_count else coordinator_count
         aggregator_count = max(aggregator_count, get_min_aggregator_count(coordinator_count))
-    indexes: dict[NodeRole, range] = {
+    indexes: dict[NodeRole, Sequence[int]] = {
         "coordinator": range(coordinator_count),
         "aggregator": range(first_aggregator, first_aggregator + aggregator_count),
     }
-    node_count = max(role_indexes.stop for role_indexes in indexes.values())
-    if hosts and len(hosts) != node_count:
-        raise LomaraError(
-            "invalid",
-            f"expected {node_count} hosts, for {coordinator_count} coordinators and "
-            f"{aggregator_count} aggregators, got {list(hosts)}; pass --host once for each node",
-        )
+    node_count = max(coordinator_count, first_aggregator + aggregator_count)
+    for noun, values in (("host", hosts), ("zone", zones)):
+        if values and len(values) != node_count:
+            raise LomaraError(
+                "invalid",
+                f"expected {node_count} {noun}s, for {coordinator_count} coordinators and "
+                f"{aggregator_count} aggregators, got {list(values)}; pass --{noun} once for each "
+                "node",
+            )
+    if zones and not separate_coordinators:
+        # A quorum outlasts a zone under the same rule as the copies of a blob.
+        zones_by_index = {str(index): zone for index, zone in enumerate(zones)}
+        chosen = CopyRule(coordinator_count, zones_by_index).choose_nodes(list(zones_by_index))
+        indexes["coordinator"] = list(map(int, chosen))
     all_hosts = list(hosts) or [LOOPBACK_HOST] * node_count
     nodes = []
     for index, host in enumerate(all_hosts):
@@ -267,6 +279,7 @@ def create_cluster(
     path: Path,
     nodes: Sequence[NodeSpec],
     *,
+    zones: Sequence[str] = (),
     time_scale: float = 1.0,
     insecure: bool = False,
     group_commit: bool = True,
@@ -275,6 +288,7 @@ def create_cluster(
 ) -> ClusterDirectory:
     """Create a cluster in an empty or new directory. Every node gets a copy of `settings`.
 
+    `zones` is empty, or has the zone of each of `nodes`.
     with_fleet adds a profile that can act as simulated boxes of any site.
     """
     coordinator_count = sum(node.is_coordinator for node in nodes)
@@ -291,6 +305,10 @@ def create_cluster(
         "group_commit": group_commit,
         "nodes": msgspec.to_builtins(nodes),
     }
+    if zones:
+        node_zones = dict(zip((node.name for node in nodes), zones, strict=True))
+        check_zones(node_zones, list(node_zones))
+        table["zones"] = node_zones
     cluster = convert_table(table, ClusterConfig, "cluster configuration")
     settings = convert_table(msgspec.to_builtins(settings), NodeSettings, "node settings")
     if path.exists() and any(path.iterdir()):

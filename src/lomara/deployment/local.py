@@ -53,6 +53,7 @@ class LocalCluster(ProcessGroups):
         aggregator_count: int | None = None,
         worker_count: int = 1,
         *,
+        zones: Sequence[str] = (),
         separate_peer_ports: bool = False,
         separate_aggregators: bool = False,
         proxy_aggregators: bool = False,
@@ -81,9 +82,10 @@ class LocalCluster(ProcessGroups):
                 aggregator_count,
                 worker_count,
                 separate_coordinators=separate_aggregators,
+                zones=zones,
             )
         ]
-        return cls(create_cluster(path, nodes, **options), ports, aggregator_cores)
+        return cls(create_cluster(path, nodes, zones=zones, **options), ports, aggregator_cores)
 
     def __enter__(self) -> Self:
         try:

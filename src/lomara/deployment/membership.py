@@ -12,7 +12,7 @@ import secrets
 import ssl
 import tempfile
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Mapping, Sequence
 from datetime import UTC, datetime, timedelta
 from functools import partial
 from pathlib import Path
@@ -29,6 +29,7 @@ from lomara.config import (
     ClusterConfig,
     NodeSettings,
     NodeSpec,
+    check_zones,
     describe_aggregator_shortage,
     get_copy_count,
 )
@@ -90,6 +91,7 @@ def drain_node(
         status = client.get_status()
         elapsed_seconds = time.monotonic() - start_time
         pending_count = status.under_replicated_blob_count - status.unavailable_blob_count
+        pending_count += status.unspread_blob_count
         nodes = [node for node in status.nodes if node.name == name]
         last_copy_count = sum(node.last_copy_count for node in nodes)
         former_copy_count = sum(node.former_copy_count for node in nodes)
@@ -166,6 +168,7 @@ class ClusterOperator:
         host: str | None = None,
         base_port: int | None = None,
         listen_host: str | None = None,
+        zone: str | None = None,
     ) -> Path:
         """Admit node, and return its directory. A coordinator joins etcd when it starts."""
         nodes = self._directory.load_config().nodes
@@ -190,7 +193,7 @@ class ClusterOperator:
             with contextlib.closing(PortAllocator()) as ports:
                 base_port = ports.allocate_range(node.port_count)
         node = _change_node(node, host, base_port or DEFAULT_BASE_PORT)
-        return await self._admit_node(membership, node, listen_host)
+        return await self._admit_node(membership, node, listen_host, zone)
 
     @contextlib.contextmanager
     def _open_client(self, cluster: ClusterConfig) -> Iterator[Client]:
@@ -206,13 +209,32 @@ class ClusterOperator:
         base_port: int | None = None,
         listen_host: str | None = None,
         worker_count: int | None = None,
+        zone: str | None = None,
     ) -> Path:
         """Return a directory for the node's successor, which removes the old member as it joins."""
         membership = await self._read_membership(excluded_name=name)
         node = _change_node(membership.cluster.get_node(name), host, base_port, worker_count)
         if node.is_coordinator and node not in membership.cluster.nodes:
             await self._check_quorum_without(membership, name)
-        return await self._admit_node(membership, node, listen_host)
+        return await self._admit_node(membership, node, listen_host, zone)
+
+    async def relabel_nodes(self, labels: Mapping[str, str] | None) -> ClusterConfig:
+        """Set the zones in `labels`, by node name, without a restart. None removes all zones."""
+        membership = await self._read_membership()
+        cluster = membership.cluster
+        zones = {} if labels is None else {**cluster.node_zones, **labels}
+        check_zones(zones, [node.name for node in cluster.nodes])
+        if zones == cluster.node_zones:
+            self._save_cluster(cluster)
+            return cluster
+        if not membership.has_checksums:
+            raise LomaraError(
+                "conflict", "an earlier release cannot read zones, and would exit; upgrade first"
+            )
+        cluster = _raise_version(msgspec.structs.replace(cluster, zones=zones or msgspec.UNSET))
+        await self._commit_change(membership, cluster, "relabel_nodes")
+        await self._wait_for_audit()
+        return cluster
 
     async def _check_quorum_without(self, membership: Membership, name: str) -> None:
         """A node exits when its entry changes, and its member stays a voter until it rejoins."""
@@ -306,21 +328,24 @@ class ClusterOperator:
         await self._commit_change(membership, cluster, "remove_node", node)
 
     async def _commit_change(
-        self, membership: Membership, cluster: ClusterConfig, action: str, node: NodeSpec
+        self,
+        membership: Membership,
+        cluster: ClusterConfig,
+        action: str,
+        node: NodeSpec | None = None,
     ) -> None:
         entry = AuditEntry(
             wall_time=datetime.now(UTC).isoformat(timespec="milliseconds"),
             actor=AUDIT_ACTOR,
             action=action,
-            target=node.name,
-            detail=f"address={node.get_public_address(0)} roles={','.join(node.roles)} "
-            f"worker_count={len(node.worker_indexes)}",
+            target=node.name if node else "cluster",
+            detail=_describe_change(cluster, node),
             request_id=secrets.token_hex(16),
         )
         self._audit_key = AUDIT_PREFIX + entry.request_id.encode()
         values = {CLUSTER_KEY: cluster, self._audit_key: entry}
         operations = [membership.put_value(key, value) for key, value in values.items()]
-        if action == "remove_node" and node.is_coordinator:
+        if action == "remove_node" and node and node.is_coordinator:
             await membership.remove_member(node, operations)
         else:
             await membership.commit(operations)
@@ -362,17 +387,18 @@ class ClusterOperator:
         return msgspec.structs.replace(cluster, revoked_node_serials=tuple(sorted(serials)))
 
     async def _admit_node(
-        self, membership: Membership, node: NodeSpec, listen_host: str | None
+        self, membership: Membership, node: NodeSpec, listen_host: str | None, zone: str | None
     ) -> Path:
+        labels = _choose_label(membership.cluster, node.name, zone)
         settings = self._choose_settings(node, membership.cluster, listen_host)
         nodes = {other.name: other for other in membership.cluster.nodes} | {node.name: node}
         for other in nodes.values():
             if other.name != node.name and _have_common_port(node, other):
                 raise LomaraError("conflict", f"{node.name} would share ports with {other.name}")
-        cluster = _change_nodes(membership.cluster, list(nodes.values()))
+        cluster = _change_nodes(membership.cluster, list(nodes.values()), labels)
         if any(old.name == node.name and old.host != node.host for old in membership.cluster.nodes):
             cluster = await self._revoke_node(cluster, node.name)
-        elif await self._needs_serial(membership, node):
+        elif labels or await self._needs_serial(membership, node):
             cluster = _raise_version(cluster)
         if cluster.revoked_node_serials:
             await self._check_releases(membership.cluster)
@@ -538,9 +564,45 @@ def _have_common_port(first: NodeSpec, second: NodeSpec) -> bool:
     )
 
 
-def _change_nodes(cluster: ClusterConfig, nodes: Sequence[NodeSpec]) -> ClusterConfig:
+def _describe_change(cluster: ClusterConfig, node: NodeSpec | None) -> str:
+    """Return the audit entry's detail for a change of `node`, or else of the zones."""
+    zones = cluster.node_zones
+    if node is None:
+        return " ".join(f"{name}={zone}" for name, zone in zones.items())
+    detail = (
+        f"address={node.get_public_address(0)} roles={','.join(node.roles)} "
+        f"worker_count={len(node.worker_indexes)}"
+    )
+    return f"{detail} zone={zones[node.name]}" if node.name in zones else detail
+
+
+def _choose_label(cluster: ClusterConfig, name: str, zone: str | None) -> dict[str, str]:
+    """Return the new zone of a node that is added or replaced, by its name, if it has one."""
+    zones = cluster.node_zones
+    if zones and zone is None and name not in zones:
+        raise LomaraError(
+            "invalid",
+            f"pass --zone with the zone of {name}; the other nodes are in "
+            f"{', '.join(sorted(set(zones.values())))}",
+        )
+    if zone is not None and not zones:
+        raise LomaraError(
+            "invalid",
+            f"--zone {zone} needs a cluster with zones; first give every node one with "
+            "`lomara cluster relabel NODE=ZONE ...`",
+        )
+    return {} if zone is None or zone == zones.get(name) else {name: zone}
+
+
+def _change_nodes(
+    cluster: ClusterConfig, nodes: Sequence[NodeSpec], labels: dict[str, str] | None = None
+) -> ClusterConfig:
     """An even number of coordinators is a step between two sizes, and keeps the copy count."""
     table = msgspec.to_builtins(cluster) | {"nodes": msgspec.to_builtins(nodes)}
+    if cluster.node_zones:
+        zones = cluster.node_zones | (labels or {})
+        table["zones"] = {node.name: zones[node.name] for node in nodes}
+        check_zones(table["zones"], [node.name for node in nodes])
     coordinator_count = sum(node.is_coordinator for node in nodes)
     if coordinator_count % 2 and coordinator_count != len(cluster.coordinators):
         table["copy_count"] = get_copy_count(coordinator_count)

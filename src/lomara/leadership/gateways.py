@@ -112,6 +112,7 @@ def restrict_directory(state: ClusterState, directory: link.Directory, site: str
     return replace(
         directory,
         workers=[replace(info, peer_address="") for info in directory.workers],
+        zones={},
         gateways=gateways,
         other_gateway_count=len(directory.gateways) - len(gateways),
         gateway_sites={site: directory.gateway_sites.get(site, 1)},

@@ -180,8 +180,8 @@ class InventoryMonitor:
             and not self.describe_problem(node)
         }
 
-    def count_files(self, blob: StoredBlob, nodes: Iterable[str]) -> int:
-        return sum(self._disks[node].has_file(blob.id) for node in nodes)
+    def select_holders(self, blob: StoredBlob, nodes: Iterable[str]) -> set[str]:
+        return {node for node in nodes if self._disks[node].has_file(blob.id)}
 
     def find_unverified_files(self) -> dict[str, list[str]]:
         """Return the nodes that have a file which is not a copy, by blob ID."""

@@ -9,6 +9,7 @@ from lomara.core.commands import ReconcileCopies
 from lomara.core.context import Context
 from lomara.core.state import ClusterState, StoredBlob, Worker
 from lomara.leadership.inventories import InventoryMonitor
+from lomara.protocol.copies import CopyRule
 from lomara.protocol.link import (
     CopyBlob,
     CopyLost,
@@ -41,6 +42,9 @@ class Redundancy:
     # By node, the other unavailable blobs of which it once had a copy.
     former_copy_counts: Counter[str] = field(default_factory=Counter)
     confirmed_nodes: set[str] = field(default_factory=set)  # Those with a current inventory.
+    unspread_count: int = 0  # The blobs with enough copies, but in fewer zones than they could be.
+    # By zone, the blobs with a recorded copy in it and no confirmed copy outside it.
+    confined_counts: Counter[str] = field(default_factory=Counter)
 
     def get_last_copy_count(self, node: str) -> int:
         """An aggregator without a current inventory may hold any of the unavailable blobs."""
@@ -62,14 +66,33 @@ class _PendingCopy:
 def estimate_redundancy(state: ClusterState) -> Redundancy:
     """Return the lower bounds that a replica knows without the leader's inventories."""
     live_nodes = _get_live_nodes(state)
-    blobs = _find_under_replicated(state, live_nodes - set(state.draining_nodes))
-    return Redundancy(len(blobs), sum(live_nodes.isdisjoint(blob.copies) for blob in blobs))
+    storage_nodes = live_nodes - set(state.draining_nodes)
+    blobs = _find_under_replicated(state, storage_nodes)
+    return Redundancy(
+        len(blobs),
+        sum(live_nodes.isdisjoint(blob.copies) for blob in blobs),
+        unspread_count=len(_find_unspread(state, storage_nodes)),
+    )
 
 
 def _find_under_replicated(state: ClusterState, nodes: set[str]) -> list[StoredBlob]:
     copy_count = state.copy_count
     return [
         blob for blob in state.blobs.values() if len(nodes.intersection(blob.copies)) < copy_count
+    ]
+
+
+def _find_unspread(state: ClusterState, nodes: set[str]) -> list[StoredBlob]:
+    """Return the blobs that have enough copies on `nodes`, but in too few of their zones."""
+    rule = CopyRule(state.copy_count, state.zones)
+    zone_count = rule.count_zones(nodes)
+    if zone_count <= 1:
+        return []
+    return [
+        blob
+        for blob in state.blobs.values()
+        if len(holders := nodes.intersection(blob.copies)) >= rule.copy_count
+        and rule.count_missing_copies(holders, zone_count)
     ]
 
 
@@ -93,7 +116,7 @@ class Repairer:
         self._failed_nodes: dict[str, set[str]] = {}
         self._order_count = 0
         self._next_idle_scan_time = 0.0
-        self._scanned_storage: tuple[set[str], int] = (set(), 0)  # The nodes and the copy count.
+        self._scanned_storage: tuple[set[str], CopyRule] | None = None  # The nodes and the rule.
 
     def record_connection(self, worker: WorkerInfo) -> None:
         """The node may have lost its disk, and the orders that were sent to it."""
@@ -124,15 +147,22 @@ class Repairer:
         counted_nodes = confirmed_nodes - set(state.draining_nodes)
         usable_nodes, unverified = self._find_usable_nodes(), inventories.find_unverified_files()
         redundancy = Redundancy(0, 0, confirmed_nodes=confirmed_nodes)
+        rule = CopyRule(state.copy_count, state.zones)
+        zone_count = rule.count_zones(usable_nodes - set(state.draining_nodes))
         for blob in state.blobs.values():
-            nodes = counted_nodes.intersection(blob.copies)
-            if inventories.count_files(blob, nodes) < state.copy_count:
+            nodes = inventories.select_holders(blob, confirmed_nodes.intersection(blob.copies))
+            if state.zones and len(zones := rule.get_zones(nodes)) <= 1:
+                redundancy.confined_counts.update(zones or rule.get_zones(blob.copies))
+            nodes &= counted_nodes
+            if len(nodes) < state.copy_count:
                 redundancy.under_replicated_count += 1
                 if usable_nodes.isdisjoint(blob.copies):
                     redundancy.unavailable_count += 1
                     holders = {*blob.copies, *unverified.get(blob.id, ())}
                     redundancy.last_copy_counts.update(holders)
                     redundancy.former_copy_counts.update(set(blob.former_holders) - holders)
+            elif zone_count > 1 and rule.count_missing_copies(nodes, zone_count):
+                redundancy.unspread_count += 1
         return redundancy
 
     def plan(self, workers: dict[str, Worker]) -> None:
@@ -144,10 +174,12 @@ class Repairer:
         inventories.request_inventories(workers_by_node)
         usable_nodes = self._find_usable_nodes()
         storage_nodes = usable_nodes - set(state.draining_nodes)
-        storage = (storage_nodes, state.copy_count)
+        storage = (storage_nodes, CopyRule(state.copy_count, state.zones))
         if storage != self._scanned_storage or state.time >= self._next_idle_scan_time:
             self._scanned_storage = storage
-            blobs = _find_under_replicated(state, storage_nodes)
+            # The last are copied first.
+            blobs = _find_unspread(state, storage_nodes)
+            blobs += _find_under_replicated(state, storage_nodes)
             idle_seconds = 0.0 if blobs else IDLE_SCAN_INTERVAL_SECONDS
             self._next_idle_scan_time = state.get_time_after(idle_seconds)
             self._drop_ended_copies(workers_by_node)
@@ -171,6 +203,8 @@ class Repairer:
         self, blobs: list[StoredBlob], workers_by_node: dict[str, list[str]], usable_nodes: set[str]
     ) -> None:
         state, unverified = self._state, self.inventories.find_unverified_files()
+        rule = CopyRule(state.copy_count, state.zones)
+        storage_nodes = usable_nodes - set(state.draining_nodes)
         copy_counts: Counter[str] = Counter()
         copy_bytes: Counter[str] = Counter()
         for blob_id, copy in self._copies.items():
@@ -198,8 +232,8 @@ class Repairer:
 
         nodes = [node for node in workers_by_node if node in usable_nodes and has_capacity(node)]
         # A node checks its own file, which may be the last intact one, or else replaces it.
-        for blob_id, holders in unverified.items():
-            targets = exclude_failed_nodes(blob_id, [node for node in holders if node in nodes])
+        for blob_id, file_nodes in unverified.items():
+            targets = exclude_failed_nodes(blob_id, [node for node in file_nodes if node in nodes])
             if targets and blob_id not in self._copies:
                 order_copy(blob_id, targets)
         # Newest first: unpublished sums and latest models matter more than old versions.
@@ -212,12 +246,17 @@ class Repairer:
                 return
             if blob.id in self._copies:
                 continue
+            holders = storage_nodes.intersection(blob.copies)
             if blob.copies.keys() & workers_by_node.keys():
                 excluded_nodes = {*blob.copies, *state.draining_nodes}
                 targets = [node for node in nodes if node not in excluded_nodes]
             else:
                 targets = [node for node in unverified.get(blob.id, ()) if node in nodes]
+            if len(holders) >= rule.copy_count:  # It lacks only a zone.
+                zones = rule.get_zones(holders)
+                targets = [node for node in targets if rule.get_zone(node) not in zones]
             if targets:
                 if not exclude_failed_nodes(blob.id, targets):
                     self._failed_nodes[blob.id].difference_update(targets)
-                order_copy(blob.id, exclude_failed_nodes(blob.id, targets))
+                targets = exclude_failed_nodes(blob.id, targets)
+                order_copy(blob.id, rule.select_targets(holders, targets))

@@ -95,6 +95,7 @@ def create_directory(
         workers=state.list_node_workers(),
         draining_nodes=state.draining_nodes,
         copy_count=state.copy_count,
+        zones=state.zones,
         revoked_serials=state.revoked["serial"],
         revoked_boxes=state.revoked["box"],
         revoked_sites=state.revoked["site"],

@@ -117,6 +117,17 @@ class NodeStatus(Struct):
     problem: str = ""  # What is down. Empty if all of the node's processes and its disk answer.
     last_copy_count: int = 0  # The unavailable blobs of which its disk may hold a copy.
     former_copy_count: int = 0  # The other unavailable blobs of which it once had a copy.
+    zone: str | None = None
+
+
+class ZoneStatus(Struct):
+    name: str
+    nodes: list[str]
+    storage_node_count: int  # Its aggregators that can take a copy now.
+    confined_blob_count: int | None  # With no confirmed copy outside it. Null without a quorum.
+    # Whether the cluster would continue, and lose nothing, if its nodes and disks were lost now.
+    can_be_lost: bool = False
+    reasons: list[str] = []  # Why it cannot be lost.
 
 
 class Caller(Struct):
@@ -147,6 +158,8 @@ class ClusterStatus(Struct):
     wall_time: float | None = None  # The Unix time of cluster_time.
     caller: Caller | None = None
     unavailable_blob_count: int = 0  # The under-replicated blobs without a copy on a live node.
+    unspread_blob_count: int = 0  # With copy_count copies, but in fewer zones than they could be.
+    zones: list[ZoneStatus] = []
 
 
 class SiteStatus(Struct):

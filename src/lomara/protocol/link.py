@@ -290,6 +290,7 @@ class Directory(Tagged):
     excluded_nodes: tuple[str, ...] = ()  # Slow or failing, so that the others get their work.
     has_alternative_node: bool = False  # Some node is excluded, and another can take its updates.
     overdue_sum_sizes: tuple[int, ...] = ()  # In bytes. Overdue on each of those other nodes.
+    zones: dict[str, str] = field(default_factory=dict)  # By node name.
 
 
 class LeaseTerms(Record):

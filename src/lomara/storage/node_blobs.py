@@ -178,9 +178,7 @@ class NodeBlobs:
             digest = await asyncio.to_thread(compute_digest, data)
         blob = create_blob(cluster_time, digest, len(data))
         directory = self._get_directory()
-        workers, fallback_workers = select_storage_workers(
-            directory.workers, directory.draining_nodes, directory.copy_count
-        )
+        workers, fallback_workers = self._select_workers()
         return await self.peers.store(
             blob,
             data,
@@ -190,7 +188,19 @@ class NodeBlobs:
             self.write_copy,
             is_urgent=is_urgent,
             fallback_workers=fallback_workers,
+            zones=directory.zones,
+            excluded_nodes=directory.excluded_nodes,
+            list_workers=self._list_workers,
         )
+
+    def _select_workers(self) -> tuple[list[WorkerInfo], list[WorkerInfo]]:
+        directory = self._get_directory()
+        return select_storage_workers(
+            directory.workers, directory.draining_nodes, directory.copy_count
+        )
+
+    async def _list_workers(self) -> list[WorkerInfo]:
+        return self._select_workers()[0]
 
     async def write_copy(self, blob: Blob, data: memoryview) -> None:
         try:

@@ -6,16 +6,20 @@ import random
 import secrets
 import time
 from collections import Counter
-from collections.abc import Awaitable, Callable, Collection, Sequence
+from collections.abc import Awaitable, Callable, Collection, Coroutine, Mapping, Sequence
+from functools import partial
+from typing import Any
 
 from msgspec.structs import replace
 
 from lomara.config import NodeConfig, get_bulk_offset
+from lomara.protocol.copies import CopyRule
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.link import MIN_PEER_TIMEOUT_SECONDS, WorkerInfo
 from lomara.protocol.placement import rank_workers
 from lomara.protocol.tensors import create_hasher
 from lomara.protocol.values import Blob, create_blob_id
+from lomara.storage.copy_plan import CopyPlan
 from lomara.transport.connection import Connection
 from lomara.transport.node_client import NodeTransferClient
 
@@ -24,6 +28,9 @@ PENALTY_SECONDS = 5.0
 MIN_HEDGE_SECONDS = 0.25
 MIN_RESPONSE_SECONDS = 1.0
 MIN_TRANSFER_TIMEOUT_SECONDS = 30.0
+# A store waits this long for a second zone, in which the leader ends a failed zone's sessions.
+ZONE_TIMEOUT_SECONDS = 8.0
+ZONE_RETRY_SECONDS = 0.25
 # A copy that takes this many times the recent mean is also started on a spare node.
 HEDGE_FACTOR = 4.0
 # A large urgent blob goes to the node that took its last copy fastest, on a connection for each
@@ -40,6 +47,7 @@ _SMOOTHING = 0.2
 _TIMER_RESOLUTION_SECONDS = 0.1  # The event loop's clock can lag by an iteration.
 
 LocalWriter = Callable[[Blob, memoryview], Awaitable[None]]
+WorkerLister = Callable[[], Awaitable[Collection[WorkerInfo]]]
 
 
 def create_blob(cluster_time: float, digest: str, size: int) -> Blob:
@@ -168,47 +176,67 @@ class BlobPeers:
         *,
         is_urgent: bool = False,
         fallback_workers: Collection[WorkerInfo] = (),
+        zones: Mapping[str, str] | None = None,
+        excluded_nodes: Collection[str] = (),
+        list_workers: WorkerLister | None = None,
     ) -> Blob:
         """Return the blob with copy_count distinct nodes that fsynced it, or raise "unavailable".
 
         `key` is the name of the job. write_local, if given, writes this node's copy.
-        fallback_workers get copies only once too many of `workers` have failed.
+        fallback_workers get copies only once too many of `workers` have failed. list_workers
+        returns the current `workers`, so that a store stops waiting for a zone that is down.
         """
         stripe_count = min(MAX_STRIPE_COUNT, blob.size // STRIPE_BYTES) if is_urgent else 0
         costs = self._last_seconds_per_byte if stripe_count else {}
-        candidates = self.order_workers(
-            key, workers, get_cost=lambda node: costs.get(node, math.inf)
-        )
-        first_choices = candidates[:copy_count]
-        running: dict[asyncio.Task[None], WorkerInfo] = {}
-        nodes: list[str] = []
-        errors: list[str] = []
-        cost_bytes = blob.size + _COPY_OVERHEAD_BYTES
+        order = partial(self.order_workers, key, get_cost=lambda node: costs.get(node, math.inf))
+        rule = CopyRule(copy_count, zones or {})
+        plan = CopyPlan(rule, order(workers), order(fallback_workers), excluded_nodes)
+
+        async def update_workers() -> None:
+            if zones and list_workers:
+                plan.workers = order(await list_workers())
+
+        copy = partial(self._copy, blob, data, write_local, stripe_count)
+        await self._run_copies(plan, blob.size + _COPY_OVERHEAD_BYTES, copy, update_workers)
+        # This node comes first, which placement.assign_sums relies on.
+        return replace(blob, nodes=sorted(plan.holders, key=lambda x: x != self._config.name))
+
+    async def _run_copies(
+        self,
+        plan: CopyPlan,
+        cost_bytes: float,
+        copy: Callable[[WorkerInfo], Coroutine[Any, Any, None]],
+        update_workers: Callable[[], Awaitable[None]],
+    ) -> None:
+        first_choices = plan.start_copies(spare_count=0)
+        running = {asyncio.create_task(copy(worker)): worker for worker in first_choices}
+        errors: dict[str, str] = {}  # By worker name.
         # One for each node that may fail. If this node's own link is slow, each spare slows the
         # other copies, which would start further spares. See journal/faults.md.
-        spare_count, max_spare_count = 0, max(1, copy_count - 1)
+        spare_count, max_spare_count = 0, max(1, plan.copy_count - 1)
+        zone_deadline = math.inf
         try:
-            while len(nodes) < copy_count:
-                while len(nodes) + len(running) < copy_count + spare_count:
-                    busy_nodes = {*nodes, *(worker.node for worker in running.values())}
-                    worker = next(
-                        (item for item in candidates if item.node not in busy_nodes), None
-                    )
-                    if worker is None:
-                        break
-                    candidates.remove(worker)
-                    copy = self._copy(worker, blob, data, write_local, stripe_count)
-                    running[asyncio.create_task(copy)] = worker
-                if len(nodes) + len(running) < copy_count:
-                    if fallback_workers:
-                        candidates += self.order_workers(key, fallback_workers)
-                        fallback_workers = ()
-                        continue
+            while not plan.is_complete:
+                running |= {asyncio.create_task(copy(x)): x for x in plan.start_copies(spare_count)}
+                if not plan.has_enough_nodes:
                     raise LomaraError(
                         "unavailable",
-                        f"fewer than copy_count={copy_count} nodes can store a blob: "
-                        + ("; ".join(errors) or "too few are live"),
+                        f"fewer than copy_count={plan.copy_count} nodes can store a blob: "
+                        + ("; ".join(errors.values()) or "too few are live"),
                     )
+                if not plan.has_needed_copy:
+                    zone_deadline = min(zone_deadline, time.monotonic() + ZONE_TIMEOUT_SECONDS)
+                    if time.monotonic() >= zone_deadline:
+                        raise LomaraError(
+                            "unavailable",
+                            f"a blob needs a copy in a second zone, but {self._config.name} "
+                            f"reaches no node of the live zones {plan.list_missing_zones()}: "
+                            + "; ".join(errors.values()),
+                        )
+                    await asyncio.sleep(ZONE_RETRY_SECONDS)
+                    await update_workers()
+                    plan.retry_unreachable_workers()
+                    continue
                 finished, _ = await asyncio.wait(
                     running,
                     timeout=MIN_HEDGE_SECONDS + HEDGE_FACTOR * cost_bytes * self._seconds_per_byte,
@@ -219,10 +247,13 @@ class BlobPeers:
                     worker = running.pop(task)
                     try:
                         task.result()
-                        nodes.append(worker.node)
+                        plan.record_copy(worker)
                     except (OSError, LomaraError) as error:
                         self.record_failure(worker)
-                        errors.append(f"{worker.name}: {error!r}")
+                        plan.record_failure(worker, is_unwritable=_is_write_error(error))
+                        errors[worker.name] = f"{worker.name}: {error!r}"
+                if errors and not plan.is_complete:
+                    await update_workers()
             for worker in running.values():
                 if worker in first_choices:  # A spare overtook it.
                     self.record_failure(worker)
@@ -230,8 +261,6 @@ class BlobPeers:
             for task in running:
                 task.cancel()
             await asyncio.gather(*running, return_exceptions=True)
-        # This node comes first, which placement.assign_sums relies on.
-        return replace(blob, nodes=sorted(nodes, key=lambda node: node != self._config.name))
 
     async def fetch(
         self,
@@ -287,11 +316,11 @@ class BlobPeers:
 
     async def _copy(
         self,
-        worker: WorkerInfo,
         blob: Blob,
         data: memoryview,
         write_local: LocalWriter | None,
         stripe_count: int,
+        worker: WorkerInfo,
     ) -> None:
         """The connection and the disk each fail without progress, and spares cover a slow node."""
         if write_local is not None and worker.node == self._config.name:
@@ -305,6 +334,11 @@ class BlobPeers:
         # The cap keeps one stall from delaying the spare copies of many later blobs.
         seconds_per_byte = min(seconds_per_byte, HEDGE_FACTOR * self._seconds_per_byte)
         self._seconds_per_byte += _SMOOTHING * (seconds_per_byte - self._seconds_per_byte)
+
+
+def _is_write_error(error: Exception) -> bool:
+    """Whether a copy failed in NodeBlobs.write_copy. A failed connection raises OSError."""
+    return isinstance(error, LomaraError) and error.code == "unavailable"
 
 
 def get_transfer_timeout(size: int) -> float:

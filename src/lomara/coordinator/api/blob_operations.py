@@ -43,6 +43,8 @@ class StorageTargets(msgspec.Struct):
     copy_count: int
     workers: list[WorkerInfo]
     fallback_workers: list[WorkerInfo] = []
+    zones: dict[str, str] = {}
+    excluded_nodes: tuple[str, ...] = ()
 
 
 def locate_blob(call: Call, blob: Blob, version: int | None = None) -> BlobLocation:
@@ -102,6 +104,8 @@ def list_storage_targets(call: Call) -> StorageTargets:
         state.time,
         state.copy_count,
         *select_storage_workers(workers, state.draining_nodes, state.copy_count),
+        state.zones,
+        call.controller.health.list_excluded_aggregators(),
     )
 
 

@@ -11,6 +11,8 @@ from lomara.config import (
 from lomara.coordinator.api.access import get_role
 from lomara.coordinator.api.calls import Action, Call, Change, Query
 from lomara.coordinator.dashboard.history import ShareSample, create_sample
+from lomara.coordinator.isolation import find_failing_nodes
+from lomara.coordinator.zones import summarize_zones
 from lomara.core.commands import SetDraining
 from lomara.core.leases import count_running_leases
 from lomara.core.state import ClusterState, Worker
@@ -35,7 +37,7 @@ _LIMIT_ADVICE: dict[api.ServerResource, str] = {
 def summarize_cluster(
     controller: Controller, node: NodeConfig, *, is_leader: bool
 ) -> api.ClusterStatus:
-    """Describe the state. The caller fills in the coordinators' roles and advice."""
+    """Describe the state. The caller adds the coordinators' roles, advice and zones' verdicts."""
     state, server_limit = controller.state, controller.get_server_limit()
     blob_counts: Counter[str] = Counter()
     blob_bytes: Counter[str] = Counter()
@@ -55,6 +57,7 @@ def summarize_cluster(
     if server_limit:
         advice.append(f"The servers limit the fleet: {_LIMIT_ADVICE[server_limit]}")
     expiry_times = {w.info.node: w.info.certificate_expiry_time for w in state.workers.values()}
+    storage_nodes = redundancy.confirmed_nodes - draining_nodes - find_failing_nodes(controller)
     return api.ClusterStatus(
         node=node.name,
         leader=state.leader,
@@ -66,6 +69,7 @@ def summarize_cluster(
             api.NodeStatus(
                 name=spec.name,
                 role="unreachable" if spec.is_coordinator else "aggregator",
+                zone=cluster.node_zones.get(spec.name),
                 draining=spec.name in draining_nodes,
                 worker_count=worker_counts[spec.name],
                 blob_count=blob_counts[spec.name],
@@ -98,6 +102,10 @@ def summarize_cluster(
         blob_count=len(state.blobs),
         under_replicated_blob_count=redundancy.under_replicated_count,
         unavailable_blob_count=redundancy.unavailable_count,
+        unspread_blob_count=redundancy.unspread_count,
+        zones=summarize_zones(
+            cluster, storage_nodes, redundancy.confined_counts if is_leader else None
+        ),
         advice=advice,
         server_limit=server_limit,
         wall_time=state.find_wall_time(),

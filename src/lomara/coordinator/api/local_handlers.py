@@ -10,8 +10,8 @@ import aiohttp
 import msgspec
 from aiohttp import web
 
-from lomara.config import UNSAVED_CLUSTER_PROBLEM, NodeConfig
-from lomara.consensus.peers import read_advice
+from lomara.config import SUPERVISOR_PORT, UNSAVED_CLUSTER_PROBLEM, NodeConfig
+from lomara.consensus.peers import SupervisorClient, read_advice
 from lomara.coordinator.api import cluster_operations, task_operations
 from lomara.coordinator.api.access import can_access_site, can_access_tenant, check_revocation
 from lomara.coordinator.api.arrivals import ARRIVAL_TIME_KEY
@@ -24,6 +24,7 @@ from lomara.coordinator.dashboard.history import ShareRecorder, ShareSample
 from lomara.coordinator.dashboard.tenants import list_tenants
 from lomara.coordinator.driver import Driver
 from lomara.coordinator.upgrade import describe_outdated_peers, list_outdated_nodes
+from lomara.coordinator.zones import assess_zones
 from lomara.core.state import FORMAT_VERSION
 from lomara.protocol import api
 from lomara.protocol.clock import ClusterClock
@@ -65,6 +66,21 @@ class LocalHandlers:
         self._certificate_expiry_time = read_expiry_time(node.credentials.certificate_path)
         self._fleet = FleetCounter()
         self._shares = ShareRecorder()
+        self._supervisors = SupervisorClient(
+            lambda other: node.get_address(other, SUPERVISOR_PORT),
+            node.credentials.create_client_context(),
+        )
+
+    async def close(self) -> None:
+        await self._supervisors.close()
+
+    async def find_voters(self) -> set[str]:
+        """Return the coordinators whose etcd member votes. Only a cluster with zones asks them."""
+        cluster = self._node.cluster
+        if not cluster.node_zones:
+            return set()
+        statuses = await self._supervisors.get_statuses(cluster.coordinators)
+        return {name for name, status in statuses.items() if status.state == "voter"}
 
     async def record_shares(self) -> None:
         envelope = Envelope(cluster_operations.sample_shares.__name__, identity=None)
@@ -194,9 +210,12 @@ class LocalHandlers:
         self, request: web.Request, identity: Identity | None
     ) -> api.ClusterStatus:
         names = [node.name for node in self._node.cluster.coordinators]
-        status, probes = await asyncio.gather(
-            self._summarize_cluster(identity), asyncio.gather(*map(self._probe_coordinator, names))
+        status, probes, voters = await asyncio.gather(
+            self._summarize_cluster(identity),
+            asyncio.gather(*map(self._probe_coordinator, names)),
+            self.find_voters(),
         )
+        status.zones = assess_zones(status.zones, self._node.cluster, voters)
         assert identity is not None
         status.node = self._node.name
         status.caller = api.Caller(identity.name, identity.role, identity.scope)

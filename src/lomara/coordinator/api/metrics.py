@@ -11,6 +11,7 @@ from lomara.config import NodeConfig
 from lomara.consensus.peers import read_advice
 from lomara.coordinator.api.cluster_operations import summarize_cluster
 from lomara.coordinator.driver import Driver
+from lomara.coordinator.zones import assess_zones
 from lomara.leadership.controller import Controller
 from lomara.protocol import api
 from lomara.security.expiry import read_expiry_time
@@ -36,6 +37,7 @@ class ApiMetrics(Collector):
         self._node = node
         self._expiry_time = read_expiry_time(node.credentials.certificate_path)
         self._authority_expiry_time = read_expiry_time(node.credentials.authority_path)
+        self.voters: set[str] = set()  # Set before each collection, which cannot await them.
         self.registry = CollectorRegistry()
         self.registry.register(self)
         ProcessCollector(registry=self.registry)
@@ -92,6 +94,13 @@ class ApiMetrics(Collector):
             yield from _collect_task_metrics(driver.controller, is_leader=driver.is_leader)
             if driver.is_leader:
                 yield from _collect_credit_metrics(status)
+                zones = assess_zones(status.zones, self._node.cluster, self.voters)
+                yield _create_gauges(
+                    "zone_can_be_lost",
+                    "1 if the cluster would continue without this zone, and lose nothing.",
+                    "zone",
+                    {zone.name: zone.can_be_lost for zone in zones},
+                )
 
 
 def _collect_cluster_metrics(status: api.ClusterStatus) -> Iterator[Metric]:
@@ -102,6 +111,7 @@ def _collect_cluster_metrics(status: api.ClusterStatus) -> Iterator[Metric]:
         ("running_leases", "Running leases.", status.lease_count),
         ("blobs", "Referenced blobs.", status.blob_count),
         ("under_replicated_blobs", "Blobs under f+1 copies.", status.under_replicated_blob_count),
+        ("unspread_blobs", "Blobs with f+1 copies in too few zones.", status.unspread_blob_count),
     ):
         yield _create_gauge(name, description, value)
 

@@ -173,6 +173,7 @@ class _ApiServer:
         recording.cancel()
         ticking.cancel()
         self._transfers.close()
+        await self._local.close()
         await self._forwarder.close()
 
     async def add_headers(self, _: web.Request, response: web.StreamResponse) -> None:
@@ -234,6 +235,7 @@ class _ApiServer:
         return b""
 
     async def _get_metrics(self, request: web.Request, identity: Identity | None) -> Result:
+        self._metrics.voters = await self._local.find_voters()
         return web.Response(
             body=prometheus_client.generate_latest(self._metrics.registry),
             headers={hdrs.CONTENT_TYPE: prometheus_client.CONTENT_TYPE_PLAIN_0_0_4},

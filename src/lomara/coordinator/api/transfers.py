@@ -35,6 +35,7 @@ from lomara.coordinator.api.requests import (
 from lomara.core.commands import AddBundle, SubmitTask
 from lomara.protocol import api, bundles
 from lomara.protocol.errors import LomaraError
+from lomara.protocol.link import WorkerInfo
 from lomara.protocol.routes import PUSH_BUNDLE, Route
 from lomara.protocol.spec_encoding import convert_to_table
 from lomara.protocol.tasks import TaskSpec
@@ -167,6 +168,12 @@ class BlobTransfers:
         # A blob's ID must be recent, so the time is read again after the upload.
         targets = await self._list_targets(identity, owner)
         blob = create_blob(targets.cluster_time, digest, len(content))
+
+        async def list_workers() -> list[WorkerInfo]:
+            with suppress(LomaraError):  # The copies continue during a failover.
+                targets.workers = (await self._list_targets(identity, owner)).workers
+            return targets.workers
+
         holder = asyncio.create_task(self._hold_horizon(identity, tenant, targets.cluster_time))
         try:
             return await self._peers.store(
@@ -176,6 +183,9 @@ class BlobTransfers:
                 targets.copy_count,
                 placement_key,
                 fallback_workers=targets.fallback_workers,
+                zones=targets.zones,
+                excluded_nodes=targets.excluded_nodes,
+                list_workers=list_workers,
             )
         finally:
             holder.cancel()

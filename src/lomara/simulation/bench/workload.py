@@ -42,6 +42,7 @@ ProgressDisplay = Callable[[WorkloadDriver, WorkloadClock, list[Event]], Corouti
 class BenchOptions:
     coordinator_count: int = 3
     aggregator_count: int | None = None  # None: one per coordinator.
+    zones: tuple[str, ...] = ()  # Of each node.
     worker_count: int | None = None  # Per aggregator and gateway. None: by their boxes.
     shard_count: int | None = None  # None: by the size of the fleet.
     # Cores that aggregators and boxes leave to the coordinators, which are then separate nodes.
@@ -77,6 +78,7 @@ def run_workload(
                 gateway_plan=_plan_gateways(workload, scale, options),
                 coordinator_count=options.coordinator_count,
                 aggregator_count=aggregator_count,
+                zones=options.zones,
                 worker_count=options.worker_count
                 or _choose_worker_count(box_count, aggregator_count, scale.time_scale),
                 separate_aggregators=options.reserved_core_count > 0,

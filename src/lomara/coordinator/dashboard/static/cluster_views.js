@@ -91,6 +91,16 @@ export function createGatewayTable(gateways) {
   return createTable(columns, gateways, (gateway) => gateway.name);
 }
 
+function createZoneTable(zones) {
+  const columns = [
+    ["Zone", (zone) => zone.name],
+    ["Nodes", (zone) => zone.nodes.join(", ")],
+    ["Can be lost", (zone) => (zone.can_be_lost ? createBadge("yes", "good") : createBadge("no", "warning"))],
+    ["Why not", (zone) => zone.reasons.join("; ") || MISSING],
+  ];
+  return createTable(columns, zones, (zone) => zone.name);
+}
+
 export async function renderNodes({ status, gateways }) {
   const nodeColumns = [
     ["Node", (node) => node.name],
@@ -122,6 +132,12 @@ export async function renderNodes({ status, gateways }) {
       `Epoch ${status.epoch}, as ${status.node} reports it.`,
       createTable(nodeColumns, status.nodes, (node) => node.name),
     ),
+    status.zones.length > 0 &&
+      createSection(
+        "Zones",
+        "Whether the cluster would continue, and lose nothing, if one zone's nodes and disks were lost now.",
+        createZoneTable(status.zones),
+      ),
     createSection(
       "Aggregator workers",
       "",
