@@ -67,7 +67,8 @@ def _validate_jobs(state: ClusterState) -> None:
         is_spent = task.info.privacy and task.info.privacy.last_version == task.versions[-1].number
         for current in filter(None, (job.open_round, job.sealed_round)):
             counted = [entry for entry in current.entries if not entry.is_outlier]
-            assert current.boxes == {entry.lease.partition(":")[0] for entry in counted}
+            assert {entry.lease.partition(":")[0] for entry in counted} <= current.boxes
+            assert current.boxes <= {entry.lease.partition(":")[0] for entry in current.entries}
             bases = Counter((x.lease.partition(":")[0], x.staleness) for x in current.entries)
             round_count = 2 if is_spent else 1
             assert max(bases.values(), default=0) <= round_count, "a box trained a version twice"

@@ -38,8 +38,15 @@ def test_held_outlier_stays_listed_with_a_negligible_weight():
     assert outlier.weight == pytest.approx(current.sums[-1].scale * outlier.sample_count)
     assert outlier.weight * 3e6 < 1e-3 * current.total_weight
     assert current.total_weight == sum(x.sample_count for x in current.entries if x is not outlier)
-    assert (current.boxes, job.invalid_boxes) == ({"a"}, {"c"})
+    assert (current.boxes, job.invalid_boxes) == ({"a", "c"}, {"c"})
     assert 0 < job.norms.median_norm < 100
+
+
+def test_held_outlier_does_not_count_toward_a_sites_min_boxes():
+    log = replay_format_3_log()
+    get_frozen_state(log).jobs["outlier"].open_round.min_box_count = 3
+
+    assert log.replica.convert_state()[0].jobs["outlier"].open_round.boxes == {"a"}
 
 
 def test_ticket_that_a_gateway_stored_gets_a_limit():

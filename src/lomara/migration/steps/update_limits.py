@@ -17,6 +17,8 @@ def settle_held_sums(context: FrozenContext) -> None:
     reject. Such a sum is already acknowledged, so it gets the negligible weight of format 3.
     """
     state = context.state
+    site_rules = (box.capacity.privacy for box in state.boxes.values())
+    has_min_boxes = any(rules and rules.min_boxes > 1 for rules in site_rules)
     for job in state.jobs.values():
         current = job.open_round
         comparison = outliers._create_comparison(state, job)
@@ -35,12 +37,19 @@ def settle_held_sums(context: FrozenContext) -> None:
             outliers._discount_sum(state, job, held, excess)
         current.total_weight, current.held_sums = total_weight, []
         for source in filter(None, (current, job.sealed_round)):
-            _recount_boxes(job, source)
+            _recount_boxes(job, source, has_min_boxes)
 
 
-def _recount_boxes(job: frozen.Job, source: frozen.Round) -> None:
-    """A box that has only outliers in the round does not count toward its minimum."""
-    entries = [(x.lease.rpartition(":")[0], x) for x in source.entries if not x.is_outlier]
+def _recount_boxes(job: frozen.Job, source: frozen.Round, has_min_boxes: bool) -> None:
+    """Count an outlier's box toward the minimum, because it cannot train that version again.
+
+    It does not count if it could complete a site's min_boxes, or a round without any weight.
+    """
+    counted = [entry for entry in source.entries if not entry.is_outlier]
+    has_weight = all(any(x.get_member_weight(task) for x in counted) for task in job.tasks)
+    if has_weight and not has_min_boxes and source.min_box_count <= 1:
+        counted = source.entries
+    entries = [(entry.lease.rpartition(":")[0], entry) for entry in counted]
     source.boxes, source.outlier_boxes = {name for name, _ in entries}, frozenset()
     for task in job.tasks:
         empty_boxes = source.boxes - {name for name, x in entries if x.get_member_weight(task)}
