@@ -46,7 +46,9 @@ def _validate_jobs(state: ClusterState) -> None:
         assert numbers == list(range(numbers[0], numbers[-1] + 1))
         first_number = task.changes[-1].from_version if task.changes else 1
         versions = [version for version in task.versions if version.number >= first_number]
-        assert all(version.update_count >= task.spec.min_updates for version in versions)
+        for version in versions:
+            is_restored = version.restored_from is not None
+            assert is_restored or version.update_count >= task.spec.min_updates
         assert task.versions[-1].model_id is not None
         assert all(task.find_version(number).model_id for number in task.open_evaluations)
     for job in state.jobs.values():

@@ -115,6 +115,7 @@ class CommandSequence:
             self.set_weight: 2,
             self.split_job: 1,
             self.pin_version: 1,
+            self.lose_blobs: 2,
             self.change_bundles: 1,
             self.change_site_rules: 1,
             self.administer_cluster: 1,
@@ -298,6 +299,15 @@ class CommandSequence:
         name = self.random.choice(TASKS)
         number = self.choose_version(name, (-3, 1))
         self.request(commands.PinVersion(name, number, self.draw_bool(0.6)))
+
+    def lose_blobs(self):
+        """The leader's next scan finds them readable again."""
+        probability = self.random.choice([0.1, 0.4])
+        blob_ids = [blob_id for blob_id in self.state.blobs if self.draw_bool(probability)]
+        self.request(commands.SetUnreadableBlobs(blob_ids, []))
+        for name in TASKS:
+            if self.draw_bool(0.5):
+                self.request(commands.RecoverTask(name))
 
     def change_bundles(self):
         tenant, digest = self.random.choice(TENANTS), self.random.choice(BUNDLES)

@@ -21,6 +21,7 @@ from lomara.protocol.clock import ClusterClock
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.gateway_api import GatewayStatus
 from lomara.protocol.limits import describe_excess
+from lomara.protocol.recovery_api import RecoveryRequest, TaskRecovery
 from lomara.protocol.spec_encoding import convert_to_table
 from lomara.runtime.paths import expand_path
 from lomara.security.expiry import USER_REMEDY, list_expiry_warnings
@@ -198,6 +199,17 @@ class Client:
 
     def resume_task(self, task: str) -> None:
         self.session.call(routes.RESUME_TASK, task=task)
+
+    def preview_recovery(self, task: str) -> TaskRecovery:
+        """List what recover_task would discard now."""
+        return self.session.call(routes.PREVIEW_RECOVERY, task=task)
+
+    def recover_task(self, task: str, *, accept_data_loss: bool = False) -> TaskRecovery:
+        """Continue a task from its latest readable model, without the blobs that are unreadable.
+
+        That needs accept_data_loss=True, because a stopped node may still hold them.
+        """
+        return self.session.call(routes.RECOVER_TASK, RecoveryRequest(accept_data_loss), task=task)
 
     def cancel_task(self, task: str) -> None:
         self.session.call(routes.CANCEL_TASK, task=task)

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from lomara.core.blobs import add_blob, discard_blobs, is_referenceable, release_blob
 from lomara.core.commands import AddBundle, DeleteBundle
 from lomara.core.context import Context
+from lomara.core.demand import refresh_demand
 from lomara.core.site_state import Bundle
 from lomara.core.sites import set_site_rules
 from lomara.core.state import ClusterState
@@ -40,9 +41,12 @@ def add_bundle(context: Context, command: AddBundle) -> None:
     if bundle := state.bundles.get(digest):
         live_nodes = {info.node for info in state.list_node_workers()}
         copy_count = len(live_nodes & state.blobs[bundle.blob_id].copies.keys())
-        if copy_count < state.copy_count:
+        if copy_count < state.copy_count or bundle.blob_id in state.unreadable_blob_ids:
             previous_id, bundle.blob_id = bundle.blob_id, _add_archive(state, command.archive)
             release_blob(context, previous_id)
+            for job in state.jobs.values():
+                if job.spec.bundle == digest:
+                    refresh_demand(context, job, changed=True)
         else:
             discard_blobs(context, [command.archive])
         bundle.tenants = sorted({*bundle.tenants, tenant})

@@ -117,6 +117,13 @@ class ReconcileCopies(Tagged):
     found: list[str]
 
 
+class SetUnreadableBlobs(Tagged):
+    """A change of the blobs that no live node can read."""
+
+    added: list[str]
+    removed: list[str]
+
+
 # Administrative commands. The state machine raises LomaraError, and changes nothing, when one
 # is refused.
 
@@ -139,6 +146,12 @@ class UpdateTask(Tagged):
     task: str
     changes: dict[str, Any]  # A JSON merge patch of the spec.
     from_version: int | None = None  # None: the version of the open round.
+
+
+class RecoverTask(Tagged):
+    """Discard the unreadable inputs of the task's job. Without any, it changes nothing."""
+
+    task: str
 
 
 class PinVersion(Tagged):
@@ -241,9 +254,11 @@ Command = (
     | RemoveBoxes
     | ExpireLeases
     | ReconcileCopies
+    | SetUnreadableBlobs
     | SubmitTask
     | ChangeTask
     | UpdateTask
+    | RecoverTask
     | PinVersion
     | SetWeight
     | SplitJob

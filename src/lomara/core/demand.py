@@ -7,6 +7,7 @@ from msgspec.structs import fields
 
 from lomara.core.context import Context
 from lomara.core.evaluation_demand import review_evaluations
+from lomara.core.inputs import find_unreadable_inputs
 from lomara.core.state import ClusterState, Job, JobDemand, Task, Version
 from lomara.protocol.tasks import TaskSpec
 
@@ -75,7 +76,7 @@ def is_waiting_for_members(job: Job) -> bool:
 
 def compute_demand(state: ClusterState, job: Job) -> JobDemand:
     statuses = {state.tasks[task].status for task in job.tasks}
-    if job.model_id is None:
+    if job.model_id is None or find_unreadable_inputs(state, job):
         return "none"
     if statuses != {"running"} or not can_publish(state, job):
         return "none"
@@ -101,4 +102,6 @@ def refresh_demand(context: Context, job: Job, *, changed: bool = False) -> None
 def refresh_evaluations(context: Context, job: Job) -> None:
     statuses = {context.state.tasks[task].status for task in job.tasks}
     accepts_leases = statuses <= {"running", "finished"} and not is_waiting_for_members(job)
-    review_evaluations(context, job, accepts_leases)
+    review_evaluations(
+        context, job, accepts_leases and not find_unreadable_inputs(context.state, job)
+    )

@@ -87,7 +87,8 @@ def _review_task(context: Context, job: Job, task: Task) -> int:
             continue
         missing_count += len(box_names) + len(held)
         unleased = [x for x in box_names if not _is_leased(state, job, x, task, number)]
-        pending[number] = [name for name in unleased if _is_ready(state, task, name)]
+        is_readable = version.model_id not in state.unreadable_blob_ids
+        pending[number] = [x for x in unleased if is_readable and _is_ready(state, task, x)]
         if not pending[number] and len(unleased) == len(box_names) and not held:
             blocked_numbers.append(number)
     optional_numbers = [number for number in pending if number not in required_numbers]

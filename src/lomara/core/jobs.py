@@ -103,10 +103,16 @@ def create_job(state: ClusterState, task_names: Sequence[str]) -> Job:
     retain_blob(state, job.model_id)
     for task in tasks:
         task.job = job.name
-        if task.versions[-1].number == 0:
-            digests = {task.info.trunk_digest, tasks[0].info.trunk_digest}
-            task.has_replaced_trunk = len(digests - {""}) > 1
+    if tasks[0].versions[-1].number == 0:
+        mark_replaced_trunks(tasks)
     return job
+
+
+def mark_replaced_trunks(tasks: Sequence[Task]) -> None:
+    """Record which members of a job at version 0 train another trunk than their own."""
+    for task in tasks:
+        digests = {task.info.trunk_digest, tasks[0].info.trunk_digest}
+        task.has_replaced_trunk = len(digests - {""}) > 1
 
 
 def remove_job(context: Context, job: Job) -> None:

@@ -15,9 +15,9 @@ from lomara.core import (
     history,
     jobs,
     leases,
-    lost_inputs,
     privacy,
     publication,
+    recovery,
     requests,
     retention,
     rounds,
@@ -81,14 +81,16 @@ def apply_command(context: Context, command: commands.Command) -> None:
             boxes.remove_boxes(context, box_names)
         case commands.ReconcileCopies(node, lost, found):
             blobs.reconcile_copies(state, node, lost, found)
-            if lost:
-                lost_inputs.discard_lost_inputs(context)
+        case commands.SetUnreadableBlobs():
+            recovery.set_unreadable_blobs(context, command)
         case commands.SubmitTask():
             tasks.submit_task(context, command)
         case commands.ChangeTask():
             tasks.change_task(context, command)
         case commands.UpdateTask(name, patch, from_version):
             changes.update_task(context, tasks.get_task(state, name), patch, from_version)
+        case commands.RecoverTask(name):
+            recovery.recover_task(context, tasks.get_task(state, name))
         case commands.PinVersion(name, number, is_pinned):
             retention.pin_version(context, tasks.get_task(state, name), number, is_pinned)
         case commands.SetWeight():
@@ -122,11 +124,8 @@ def apply_command(context: Context, command: commands.Command) -> None:
         case commands.RecordRefusal(request_id, refusal):
             requests.record_refusal(state, request_id, refusal)
         case commands.RestoreBackup(history_id):
-            is_restore = state.recovered_positions is None
             history.start_history(context, history_id)
             privacy.exhaust_budgets(context)
-            if is_restore:
-                lost_inputs.discard_unrestored_inputs(context)
         case _:
             assert_never(command)
 

@@ -194,6 +194,11 @@ def compact_sums(context: Context, report: SumsCompacted) -> None:
         discard_blobs(context, [report.blob])
         return
     total = Sum(add_blob(state, report.blob), 0, report.end_index, 1.0, job.members)
+    if all(item.update_count for item in replaced):
+        total.update_count = sum(item.update_count for item in replaced)
+        total.weight = sum(item.weight for item in replaced)
     sums[: len(replaced)] = [total]
     for item in replaced:
         release_blob(context, item.blob_id)
+    if any(item.blob_id in state.unreadable_blob_ids for item in replaced):
+        refresh_demand(context, job, changed=True)  # A worker still had that sum in its subtotal.

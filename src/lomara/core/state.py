@@ -137,6 +137,8 @@ class Sum(Record):
     end_index: int
     scale: float
     members: list[Member]
+    update_count: int = 0  # 0 if an earlier release stored it, or a sum that it replaced.
+    weight: float = 0.0  # Its part of the round's total_weight, if update_count is known.
 
 
 class NormRejection(Record):
@@ -282,6 +284,7 @@ class Version(Struct):
     evaluation_count: int = 0
     reserved_means: list[ReservedMean] = []  # Deleted with the model.
     is_pinned: bool = False
+    restored_from: int | None = None  # The version whose model a recovery published again.
     publish_wall_time: float | None = None
     site_evaluations: dict[str, SiteMeans] = {}  # Deleted with the model.
     results: dict[str, BoxResult] = {}  # By box. Deleted with the model, or earlier: ranking.py.
@@ -419,6 +422,8 @@ class ClusterState(Struct):
     workers: dict[str, Worker] = {}
     offline_reserved_bytes: dict[str, int] = {}  # Of the workers without a session.
     blobs: dict[str, StoredBlob] = {}
+    # Those without a copy on a live node, as the leader last found. Never iterated.
+    unreadable_blob_ids: set[str] = set()
     draining_nodes: list[str] = []
     zones: dict[str, str] = {}  # By node name. It is replaced, and never changed in place.
     enrolled_boxes: dict[str, str] = {}  # The site of each box name.

@@ -65,4 +65,6 @@ def _find_base_model(state: ClusterState, task: Task, number: int) -> Blob | Non
     if number == 0 and task.has_replaced_trunk:
         return None
     model_id = next((x.model_id for x in list_versions(task) if x.number == number), None)
-    return get_blob(state, model_id) if model_id and state.blobs[model_id].copies else None
+    if model_id is None or model_id in state.unreadable_blob_ids:
+        return None
+    return get_blob(state, model_id) if state.blobs[model_id].copies else None

@@ -144,8 +144,9 @@ def _add_sum(state: ClusterState, job: Job, report: SumStored, leases: list[Leas
     item = Sum(
         add_blob(state, report.blob), index, index + 1, scale, _get_source_members(job, leases[0])
     )
+    item.update_count, item.weight = len(leases), sum(update.weight for update in report.updates)
     current.sums.append(item)
-    current.total_weight += sum(update.weight for update in report.updates)
+    current.total_weight += item.weight
     box_names = [lease.box for lease in leases]
     for update, box_name in zip(report.updates, box_names, strict=True):
         record_empty_members(job, box_name, update)

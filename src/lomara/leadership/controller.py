@@ -19,6 +19,7 @@ from lomara.core.commands import (
     RemoveBoxes,
     RestoreBackup,
     SetSiteRules,
+    SetUnreadableBlobs,
     SplitJob,
     StartEpoch,
     StartSession,
@@ -49,6 +50,7 @@ from lomara.leadership.retirement import BoxRetirement
 from lomara.leadership.scheduler_guard import SchedulerGuard
 from lomara.leadership.sessions import SessionMonitor, create_directory
 from lomara.leadership.shortage import CreditAllocator
+from lomara.leadership.unreadable_blobs import UnreadableBlobMonitor
 from lomara.protocol.api import ServerResource, ShareStatus
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.link import (
@@ -85,6 +87,7 @@ _FREQUENT_COMMAND_TYPES = frozenset({AdvanceTime, ApplyReports, ChangeSlices, Gr
 _UNCONDITIONAL_COMMAND_TYPES = frozenset(
     {AdvanceTime, ApplyReports, StartSession, EndSession, RemoveBoxes, RestoreBackup}
     | {ExpireLeases, PreemptLease, ReconcileCopies, SetSiteRules, StopCancelledLeases}
+    | {SetUnreadableBlobs}
 )
 
 logger = logging.getLogger(__name__)
@@ -132,6 +135,7 @@ class Controller:
         self._dispatcher = AggregationDispatcher(state, self._context.orders, self.credits)
         self._repairer = Repairer(self._context)
         self.inventories = self._repairer.inventories
+        self._unreadable_blobs = UnreadableBlobMonitor(state, self.inventories)
         self.deletions = DeletionQueue(state)
         self.has_more_decisions = False
         self.has_more_grants = False  # The last plan granted leases, and has more decisions.
@@ -260,6 +264,9 @@ class Controller:
                 self._dispatcher.record_result(worker_name, report)
             elif command := self._repairer.record_report(worker.info.node, report):
                 self.apply(command)
+                self._unreadable_blobs.request_scan()
+            elif isinstance(report, CopyLost):
+                self._unreadable_blobs.request_scan()
 
     def plan(self, should_stop: Callable[[], bool] = lambda: False) -> None:
         """Make the decisions that are due. Leasing ends early once should_stop() is true."""
@@ -271,6 +278,8 @@ class Controller:
             self.apply(ExpireLeases(lease_ids))
         if box_names := self._retirement.find_retired_boxes():
             self.apply(RemoveBoxes(box_names))
+        for command in self._unreadable_blobs.generate_commands():
+            self.apply(command)
         self._plan_splits()
         node_workers = self._pools.plan(self.health.select_workers(responsive_workers))
         with _contain_failure("assignment of aggregations"):

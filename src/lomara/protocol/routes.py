@@ -4,7 +4,7 @@ from dataclasses import dataclass
 from typing import Generic, Literal, TypeVar
 from urllib.parse import quote
 
-from lomara.protocol import api, gateway_api, site_api, usage_api
+from lomara.protocol import api, gateway_api, recovery_api, site_api, usage_api
 from lomara.protocol.tasks import TaskSpec
 
 ResponseT_co = TypeVar("ResponseT_co", covariant=True)
@@ -93,6 +93,12 @@ RESUME_TASK = Route(
 UPDATE_TASK = Route(
     "update_task", "POST", "/v1/tasks/{task}/changes", RESEARCHERS, api.UpdateResponse,
     "Change a task's spec from a version on, or extend a finished task.", api.UpdateRequest)
+PREVIEW_RECOVERY = Route(
+    "preview_recovery", "GET", "/v1/tasks/{task}/recovery", RESEARCHERS, recovery_api.TaskRecovery,
+    "List what a recovery of the task would discard now.")
+RECOVER_TASK = Route(
+    "recover_task", "POST", "/v1/tasks/{task}/recovery", RESEARCHERS, recovery_api.TaskRecovery,
+    "Continue a task without the blobs that no live node can read.", recovery_api.RecoveryRequest)
 CANCEL_TASK = Route(
     "cancel_task", "POST", "/v1/tasks/{task}/cancel", RESEARCHERS, api.Empty,
     "End a task and keep its versions.")

@@ -18,7 +18,7 @@ class JobState:
         self.job = job
         self.index = -1  # In the list of jobs that can be leased.
         self.is_pending = False
-        self.is_waiting = False  # For merge_size members. It then has no entitlement.
+        self.is_waiting = False  # For members or unreadable blobs. It then has no entitlement.
         self.pending_since = now
         self.ledger = Ledger(now)
         self.lease_count = 0  # Running or suspended.

@@ -5,6 +5,7 @@ from collections.abc import Callable, Iterable
 from itertools import islice
 
 from lomara.core.demand import is_waiting_for_members
+from lomara.core.inputs import find_unreadable_inputs
 from lomara.core.observer import StateObserver, StopReason
 from lomara.core.state import Box, ClusterState, Job, Lease
 from lomara.protocol.box import Release
@@ -249,7 +250,8 @@ class SchedulingObserver(StateObserver):
             self._are_jobs_changed = True
         if is_pending != (state.index >= 0):
             self._are_jobs_changed = True
-        if (is_waiting := is_waiting_for_members(job)) != state.is_waiting:
+        is_waiting = is_waiting_for_members(job) or bool(find_unreadable_inputs(self.state, job))
+        if is_waiting != state.is_waiting:
             state.is_waiting, self._are_jobs_changed = is_waiting, True
         self._are_delays_due |= job.open_round.open_time != state.open_time
         state.update_times(self.state)

@@ -13,6 +13,7 @@ from lomara.core.families import find_joinable_job
 from lomara.core.retention import get_retained_version
 from lomara.core.spec_limits import check_submission_limits
 from lomara.core.state import LOST_DIGEST
+from lomara.leadership.aggregation import MANIFEST_FORMAT_VERSION
 from lomara.leadership.obstacles import Obstacle, check_feasibility, find_merged_obstacle
 from lomara.leadership.outlook import forecast_outlook
 from lomara.protocol import api
@@ -20,6 +21,7 @@ from lomara.protocol.errors import LomaraError
 from lomara.protocol.identifiers import create_task_id
 from lomara.protocol.link import WorkerInfo
 from lomara.protocol.placement import select_storage_workers
+from lomara.protocol.tensors import compute_digest
 from lomara.protocol.values import Blob
 
 
@@ -32,6 +34,7 @@ class BlobLocation(msgspec.Struct):
     blob: Blob
     workers: list[WorkerInfo]  # The live workers that may serve it.
     version: int | None = None
+    content: bytes = b""  # Of a blob that no node stores.
 
 
 class BackupStart(msgspec.Struct):
@@ -64,6 +67,10 @@ def _locate_version_blob(call: Call, *, is_manifest: bool) -> BlobLocation:
             "earlier release published it without writing that to the log",
         )
     version = get_retained_version(task, version.number)
+    if is_manifest and version.restored_from is not None:
+        content = msgspec.json.encode(api.Manifest(MANIFEST_FORMAT_VERSION, 0.0, []))
+        blob = Blob("", compute_digest(content), len(content), [])
+        return BlobLocation(blob, [], version.number, content)
     blob_id = version.manifest_id if is_manifest else version.model_id
     assert blob_id is not None
     return locate_blob(call, get_blob(call.state, blob_id), version.number)

@@ -151,8 +151,8 @@ def _list_storage_advice(
     if lost_count:
         advice.append(
             f"{lost_count} blobs have no known copy that a live node can read. Start each node "
-            "whose disk may hold one with `lomara node`. If none does, restore a backup with "
-            "`lomara restore`, or delete the tasks that need them with `lomara task delete`."
+            "whose disk may hold one with `lomara node`. If none does, continue each task that "
+            "`lomara task list` shows as stalled with `lomara task recover`."
         )
     return advice
 

@@ -262,6 +262,9 @@ class BlobTransfers:
 
     async def _read_blob(self, location: BlobLocation) -> AsyncGenerator[bytearray, None]:
         """Yield the blob from any of its copies, the last chunk only if the digest matches."""
+        if location.content:
+            yield bytearray(location.content)
+            return
         blob, hasher, offset, errors = location.blob, create_hasher(), 0, []
         workers = self._peers.order_workers(blob.id, location.workers)
         timeouts = ResponseTimeouts(blob, self._peers.client.timeout_seconds)
