@@ -19,6 +19,7 @@ from lomara.deployment.initialize import ClusterDirectory, create_cluster, plan_
 from lomara.deployment.local import LocalCluster
 from lomara.deployment.membership import connect_operator
 from lomara.deployment.reissue import reissue_certificates
+from lomara.deployment.serial_blocks import list_block_serials
 from lomara.runtime.toml import save_toml
 from lomara.security.credentials import Credentials
 
@@ -157,7 +158,8 @@ async def test_removal_revokes_a_node_that_never_started(etcd: EtcdCluster, tmp_
         async with connect_operator(copy) as operator:
             await operator.remove_node("added", drain_timeout=0)
 
-    assert list(copy.load_config().revoked_node_serials) == directory.list_node_serials("added")
+    [serial] = directory.list_node_serials("added")
+    assert set(copy.load_config().revoked_node_serials) == set(list_block_serials(serial))
 
 
 @pytest.mark.parametrize("etcd", [5], indirect=True)
@@ -176,9 +178,7 @@ async def test_removal_without_a_known_certificate_raises_the_version(
 
 
 @pytest.mark.parametrize("etcd", [5], indirect=True)
-@pytest.mark.parametrize(
-    "is_offline", [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="7.126"))]
-)
+@pytest.mark.parametrize("is_offline", [False, True])
 async def test_removal_revokes_a_reissued_certificate_that_no_node_has_used(
     etcd: EtcdCluster, tmp_path: Path, is_offline: bool
 ) -> None:

@@ -28,6 +28,7 @@ from lomara.config import (
     get_port_count,
     load_cluster_config,
 )
+from lomara.deployment.serial_blocks import choose_next_serial
 from lomara.protocol.addresses import LOOPBACK_HOST, check_host, is_loopback
 from lomara.protocol.copies import CopyRule
 from lomara.protocol.errors import LomaraError
@@ -135,9 +136,11 @@ class ClusterDirectory:
         lifetime: timedelta,
         hosts: Collection[str] = (),
     ) -> str:
-        """Return the content of an identity.crt."""
-        authority = self.load_authority(identity)
-        chain = [authority.issue_certificate(identity, public_key, lifetime, hosts)]
+        """Return the content of an identity.crt. identity.serial is the key's last one, if any."""
+        authority, serial = self.load_authority(identity), None
+        if identity.role == "node" and identity.serial:
+            serial = choose_next_serial(identity.serial, self.list_node_serials(identity.name))
+        chain = [authority.issue_certificate(identity, public_key, lifetime, hosts, serial)]
         if identity.role == "node":
             # Without an explicit chain, OpenSSL builds and verifies one in every handshake.
             chain.append(authority.certificate)
@@ -179,7 +182,8 @@ class ClusterDirectory:
         hosts = {node.host, node.peer_host or node.host, "localhost", LOOPBACK_HOST, "::1"}
         hosts |= {settings.listen_host} - {"0.0.0.0", "::"}
         key = _find_unrevoked_key(credentials, cluster)
-        self.issue_credentials(credentials, Identity("node", name), NODE_LIFETIME, hosts, key)
+        identity = Identity("node", name, serial=credentials.load_identity().serial if key else "")
+        self.issue_credentials(credentials, identity, NODE_LIFETIME, hosts, key)
         if node.is_coordinator:
             Authority.load(self.client_authority_path).save(credentials.client_authority_path)
         else:

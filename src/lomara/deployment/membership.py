@@ -44,6 +44,7 @@ from lomara.consensus.serials import read_node_serials, store_node_serial
 from lomara.core.state import AuditEntry
 from lomara.deployment.initialize import ClusterDirectory, create_node_spec
 from lomara.deployment.ports import PortAllocator
+from lomara.deployment.serial_blocks import list_block_serials
 from lomara.deployment.staged_data import cancel_bootstrap
 from lomara.protocol.addresses import is_loopback
 from lomara.protocol.errors import LomaraError
@@ -380,8 +381,10 @@ class ClusterOperator:
     async def _revoke_node(
         self, cluster: ClusterConfig, name: str, *, is_listed: bool = True
     ) -> ClusterConfig:
-        serials = {*(cluster.revoked_node_serials or ()), *self._directory.list_node_serials(name)}
-        serials.update(await read_node_serials(self._etcd, name))
+        serials = set(cluster.revoked_node_serials or ())
+        stored_serials = await read_node_serials(self._etcd, name)
+        for serial in (*self._directory.list_node_serials(name), *stored_serials):
+            serials.update(list_block_serials(serial))
         if is_listed and serials == set(cluster.revoked_node_serials or ()):
             return _raise_version(cluster)
         return msgspec.structs.replace(cluster, revoked_node_serials=tuple(sorted(serials)))

@@ -136,6 +136,7 @@ class Authority:
         public_key: ec.EllipticCurvePublicKey,
         lifetime: timedelta,
         hosts: Collection[str] = (),
+        serial: str | None = None,
     ) -> x509.Certificate:
         """Sign `public_key`. Only nodes may serve, as `hosts`, and gateways, as their site."""
         validate_identity(identity)
@@ -147,7 +148,9 @@ class Authority:
             NameOID.COMMON_NAME: identity.name,
         }
         subject = x509.Name([x509.NameAttribute(*item) for item in attributes.items() if item[1]])
-        builder = _start_certificate(subject, self.certificate.subject, public_key, lifetime, False)
+        builder = _start_certificate(
+            subject, self.certificate.subject, public_key, lifetime, False, serial
+        )
         usages = [ExtendedKeyUsageOID.CLIENT_AUTH]
         if identity.role == "gateway":
             hosts = [get_gateway_server_name(identity.scope)]
@@ -210,6 +213,7 @@ def _start_certificate(
     public_key: ec.EllipticCurvePublicKey,
     lifetime: timedelta,
     is_authority: bool,
+    serial: str | None = None,
 ) -> x509.CertificateBuilder:
     now = datetime.now(UTC)
     key_usage = x509.KeyUsage(
@@ -229,7 +233,7 @@ def _start_certificate(
         .subject_name(subject)
         .issuer_name(issuer)
         .public_key(public_key)
-        .serial_number(x509.random_serial_number())
+        .serial_number(int(serial, 16) if serial else x509.random_serial_number())
         .not_valid_before(now - CLOCK_SKEW_ALLOWANCE)
         .not_valid_after(now + lifetime)
         .add_extension(constraints, critical=True)
