@@ -12,7 +12,7 @@ from msgspec import Struct
 from lomara.core.state import ClusterState, Job
 from lomara.migration.frozen.core import state as frozen
 from lomara.migration.frozen.core.context import Context as FrozenContext
-from lomara.migration.steps import base_versions, evaluation_leases, update_limits
+from lomara.migration.steps import base_versions, best_versions, evaluation_leases, update_limits
 
 # Each changes the state of format 3, and may use that format's rules.
 PREPARATIONS: list[Callable[[FrozenContext], None]] = [
@@ -28,6 +28,7 @@ DERIVED_FIELDS: dict[tuple[type[Struct], str], Callable[[Any], object]] = {
 
 # Each changes the converted state, and may read the prepared state of format 3.
 COMPLETIONS: list[Callable[[frozen.ClusterState, ClusterState], None]] = [
+    best_versions.keep_best_versions,
     update_limits.start_norm_samples,
     evaluation_leases.reopen_evaluations,
     base_versions.set_base_versions,

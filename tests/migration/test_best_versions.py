@@ -1,0 +1,57 @@
+"""Stored best versions and evaluation means survive the conversion to format 4."""
+
+import pytest
+from msgspec.structs import replace
+from support.stored_state import get_frozen_state, replay_format_3_log
+
+from lomara.core.context import Context
+from lomara.core.metrics import compute_means
+from lomara.core.observer import StateObserver
+from lomara.core.panels import list_missing_boxes, record_evaluation, refresh_panel
+from lomara.core.retention import apply_retention, find_best_version
+from lomara.migration.frozen.core.ranking import get_ranking, select_best
+from lomara.protocol.box import Evaluation
+
+
+def convert_state(best_mode):
+    log = replay_format_3_log()
+    stored = get_frozen_state(log)
+    for task in stored.tasks.values():
+        task.spec = replace(task.spec, best_metric="loss", best_mode=best_mode, retain_versions=1)
+    return stored, log.replica.convert_state()[0]
+
+
+def list_means(task):
+    return [(compute_means(x.evaluation), x.evaluation_count) for x in task.versions]
+
+
+@pytest.mark.parametrize("best_mode", ["min", "max"])
+def test_best_version_and_means_are_unchanged(best_mode):
+    stored, state = convert_state(best_mode)
+    for name in ("evaluated", "final", "left", "right"):
+        task = state.tasks[name]
+        expected = select_best(stored.tasks[name].versions, get_ranking(task.spec)).number
+        assert find_best_version(task).number == expected
+        apply_retention(Context(state, StateObserver()), task)
+        assert find_best_version(task).number == expected
+        assert list_means(task) == list_means(stored.tasks[name])
+
+
+def test_stored_versions_are_compared_on_new_results_that_no_mean_counts_twice():
+    stored, state = convert_state("min")
+    task, context = state.tasks["evaluated"], Context(state, StateObserver())
+    best, latest = find_best_version(task), task.versions[-1]
+    assert (best is not latest, latest.evaluation_count) == (True, 2)
+    refresh_panel(state, task, ())
+    apply_retention(context, task)
+
+    for version, loss in ((best, 7.0), (latest, 6.0)):
+        box_names = list_missing_boxes(state, task, version)
+        assert box_names == ["a", "b", "c"]
+        for name in box_names:
+            evaluation = Evaluation(f"{name}:1", 10, {"evaluated": {"loss": loss}})
+            record_evaluation(state, task, version, [evaluation])
+    apply_retention(context, task)
+
+    assert (find_best_version(task), latest.evaluation_count) == (latest, 3)
+    assert list_means(task)[:-1] == list_means(stored.tasks["evaluated"])[:-1]
