@@ -54,6 +54,7 @@ def publish_round(context: Context, report: RoundAggregated) -> None:
             node=state.leader,
             job=job.name,
             metrics=sealed.metrics.get(name, {}),
+            site_metrics=sealed.site_metrics.get(name, {}),
             publish_wall_time=state.find_wall_time(),
         )
         task.versions.append(version)
