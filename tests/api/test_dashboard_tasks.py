@@ -63,7 +63,9 @@ async def test_share_is_capped_and_a_task_that_cannot_publish_is_stalled(api_clu
         window_shares.append(2.34)
         api_cluster.report(link.BoxLeft("north-1", 1, 0.0))
         await dashboard.expect_text(card.locator(".badge.bad"), "stalled")
-        await dashboard.expect_text(card, "A version needs 2 boxes, and 1 can run it.")
+        await dashboard.expect_text(
+            card, "A version needs 2 boxes, and 1 can run it; 1 with dataset"
+        )
         await dashboard.open_link("xray", "Stalled. A version needs 2 boxes")
         await dashboard.expect_text(dashboard.view, "75% of its entitlement, which is 25% of the")
         assert await dashboard.view.locator(".good").count() == 0

@@ -60,6 +60,18 @@ def format_value(value: object) -> str:
     return "-" if value is None or value == "" else escape_controls(str(value))
 
 
+def describe_metrics(
+    means: Mapping[str, float], non_finite_counts: Mapping[str, int], prefix: str = ""
+) -> dict[str, str]:
+    """Mark each mean that omits reports. non_finite_counts has each name after `prefix`."""
+    texts = {name: format_value(value) for name, value in means.items()}
+    for key, count in non_finite_counts.items():
+        if key.startswith(prefix):
+            name = key.removeprefix(prefix)
+            texts[name] = f"{texts[name]} ({count} not finite)" if name in texts else "not finite"
+    return texts
+
+
 def format_wall_time(wall_time: float | None) -> str:
     if wall_time is None:
         return "-"

@@ -11,6 +11,7 @@ import typer
 from lomara.cli.options import JsonOption, ProfileOption, TaskArgument
 from lomara.cli.output import (
     create_client,
+    describe_metrics,
     format_size,
     format_value,
     print_fields,
@@ -19,7 +20,7 @@ from lomara.cli.output import (
     print_table,
     print_warning,
 )
-from lomara.protocol.api import Outlook, TaskDetail
+from lomara.protocol.api import Outlook, SiteScalars, TaskDetail, VersionInfo
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.limits import describe_excess
 
@@ -86,7 +87,7 @@ def list_tasks(profile: ProfileOption = None, as_json: JsonOption = False) -> No
                 task.running_count,
                 task.acknowledged_count,
                 task.share.window_share,
-                task.latest.metrics,
+                _describe_training(task.latest),
             )
             for task in tasks
         ],
@@ -118,10 +119,12 @@ def _describe_task(task: TaskDetail) -> dict[str, object]:
         "weight": task.weight,
         "merged with": [name for name in task.group if name != task.name],
         "version": f"{task.latest.number} ({format_size(task.latest.size)})",
-        "training metrics": task.latest.metrics,
+        "training metrics": _describe_training(task.latest),
         "evaluation": task.latest.evaluation,
         **({"not finite": counts} if (counts := task.latest.non_finite_counts) else {}),
         **({} if task.best_version is None else {"best version": task.best_version}),
+        **({"may be better": task.undecided_versions} if task.undecided_versions else {}),
+        **({"panel": task.panel_site_counts} if task.panel_site_counts else {}),
         **_describe_privacy(task),
         **{f"from version {number}": text for number, text in _describe_pending_changes(task)},
         "round": f"{open_round.box_count} boxes (minimum {min_box_count}), "
@@ -130,6 +133,7 @@ def _describe_task(task: TaskDetail) -> dict[str, object]:
         "updates": f"{task.acknowledged_count} acknowledged, {task.pending_count} pending",
         "slots": f"{share.running_slot_count:.1f} held, {share.entitled_slot_count:.1f} entitled, "
         f"{share.eligible_box_count} eligible boxes",
+        **({"unavailable boxes": share.unavailable_boxes} if share.unavailable_boxes else {}),
         "window share": f"{format_value(share.window_share)} ({share.window_device_seconds:.0f} "
         f"of {share.window_entitled_seconds:.0f} entitled slot-seconds)",
         "dominant share": f"{share.dominant_share:.1%} of the fleet's {share.dominant_resource}",
@@ -161,6 +165,16 @@ def _describe_boxes(task: TaskDetail) -> dict[str, str]:
             "round's weight; if its sample count is false, set max_sample_count"
         )
     return fields
+
+
+def _describe_training(version: VersionInfo) -> dict[str, str]:
+    return describe_metrics(version.metrics, version.non_finite_counts, "training/")
+
+
+def _describe_site_scalars(scalars: SiteScalars | None) -> tuple[str, dict[str, str]] | None:
+    if scalars is None:
+        return None
+    return f"v{scalars.version}", describe_metrics(scalars.values, scalars.non_finite_counts)
 
 
 def _describe_privacy(task: TaskDetail) -> dict[str, str]:
@@ -235,7 +249,8 @@ def list_site_metrics(
             (
                 site.site,
                 site.update_count,
-                *(x and (f"v{x.version}", x.values) for x in (site.training, site.evaluation)),
+                _describe_site_scalars(site.training),
+                _describe_site_scalars(site.evaluation),
                 site.error_counts,
             )
             for site in sites
@@ -252,7 +267,7 @@ def watch_task(
 ) -> None:
     """Print one line per version until the task has ended."""
     for version in create_client(profile).watch_task(task, since, on_warning=print_warning):
-        metrics = format_value(version.metrics)
+        metrics = format_value(_describe_training(version))
         if version.epsilon is not None:
             metrics = f"epsilon={version.epsilon:.4g}"
         message = f"version {version.number}: {version.update_count} updates, {metrics}"

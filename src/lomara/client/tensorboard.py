@@ -1,5 +1,6 @@
 """A task's metrics as a TensorBoard event file. Requires the extra `lomara[tensorboard]`."""
 
+import math
 from collections.abc import Callable, Sequence
 from pathlib import Path
 
@@ -33,6 +34,9 @@ def write_events(
 def _list_scalars(version: VersionInfo) -> dict[str, float]:
     scalars = {f"training/{name}": value for name, value in version.metrics.items()}
     scalars |= {f"evaluation/{name}": value for name, value in version.evaluation.items()}
+    for tag, count in version.non_finite_counts.items():
+        scalars.setdefault(tag, math.nan)  # Otherwise its curve would end at the last finite value.
+        scalars[f"not_finite/{tag}"] = count
     if version.number:
         scalars["round/update_count"] = version.update_count
     if version.epsilon is not None:

@@ -55,7 +55,12 @@ def add_site_scalars(
         site = sites.get(box.site) or sites.setdefault(box.site, SiteMeans({}))
         site.report_count += 1
         add_scalars(job, site.means, scalars, weight)
+        count_non_finite(job.scalars, site.means, scalars)
 
 
 def compute_means(means: dict[str, Mean]) -> dict[str, float]:
     return {name: mean.total / mean.weight for name, mean in means.items() if mean.weight > 0}
+
+
+def get_non_finite_counts(means: dict[str, Mean]) -> dict[str, int]:
+    return {name: mean.non_finite_count for name, mean in means.items() if mean.non_finite_count}

@@ -6,8 +6,9 @@ import numpy as np
 
 from lomara.core.demand import is_waiting_for_members
 from lomara.core.state import Job, Task
+from lomara.leadership.availability import FAILING, count_unavailable_boxes, describe_causes
 from lomara.leadership.obstacles import find_obstacle
-from lomara.leadership.outlook import get_outlook
+from lomara.leadership.outlook import get_outlook, is_limited_by_failures
 from lomara.protocol.api import ShareStatus
 from lomara.scheduling import policy
 from lomara.scheduling.jobs import JobState
@@ -40,6 +41,7 @@ def explain_share(scheduler: Scheduler, task_name: str) -> ShareStatus:
         dominant_share=float(shares.max()),
     )
     if job.is_pending:
+        _add_unavailable_boxes(scheduler, job, status)
         fleet = scheduler.planner.supply_table.fleet
         is_blocked = not job.can_publish or _is_round_aborted(job.job, task)
         obstacle = find_obstacle(scheduler, job.requirements, fleet) if is_blocked else None
@@ -48,6 +50,17 @@ def explain_share(scheduler: Scheduler, task_name: str) -> ShareStatus:
         status.failure_streak = job.failure_count if _is_failing(job) else 0
         status.outlook = get_outlook(scheduler, job, status, obstacle)
     return status
+
+
+def _add_unavailable_boxes(scheduler: Scheduler, job: JobState, status: ShareStatus) -> None:
+    counts = count_unavailable_boxes(scheduler, job.requirements)
+    census = scheduler.fleet.take_census(scheduler.state.time)
+    if failing_count := census.failing_counts[job.job.name]:
+        counts[FAILING] = failing_count
+    status.unavailable_boxes = describe_causes(counts, job.job.spec.dataset)
+    by_code = status.unavailable_box_counts
+    for cause, count in counts.items():
+        by_code[cause.code] = by_code.get(cause.code, 0) + count
 
 
 def describe_incomplete_family(job: Job) -> str:
@@ -95,6 +108,9 @@ def _describe_wait(job: JobState, now: float, status: ShareStatus) -> str:
             f"all {status.eligible_box_count} eligible boxes hold a lease or have contributed to "
             f"the latest version"
         )
+    failing_count = status.unavailable_box_counts.get(FAILING.code, 0)
+    if used_count + failing_count >= status.eligible_box_count or is_limited_by_failures(status):
+        return f"{failing_count} of its {status.eligible_box_count} boxes {FAILING.description}"
     if job.finish_time - now < job.supply.lease_seconds and not job.is_round_late(now):
         return (
             f"a lease takes about {job.supply.lease_seconds:.0f} s, but its update would be stale "

@@ -1,15 +1,13 @@
 """Why a fleet cannot run a task, with the required and the available amounts."""
 
-from collections import Counter
 from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
 
 from lomara.core.jobs import combine_specs
-from lomara.core.sites import get_site_rules
-from lomara.protocol.box import Capacity
-from lomara.protocol.eligibility import find_unmet_condition, get_bundle_key, has_code, is_withdrawn
+from lomara.leadership.availability import OFFLINE, count_unavailable_boxes, describe_causes
+from lomara.protocol.eligibility import get_bundle_key, has_code
 from lomara.protocol.tasks import TaskSpec
 from lomara.scheduling.requirements import MEGABITS_PER_BYTE, FleetSnapshot, Requirements
 from lomara.scheduling.scheduler import Scheduler
@@ -63,22 +61,19 @@ def find_obstacle(
     """Return why no box of `fleet` can run the job, or too few for a round to publish."""
     if _find_unmet_requirement(job, fleet) is None:
         return None
-    dataset = job.spec.dataset
-    counts: Counter[str] = Counter()
-    for (site, datasets), count in scheduler.fleet.count_unavailable_boxes().items():
-        rules = get_site_rules(scheduler.state, site)
-        if dataset not in datasets:
-            continue
-        if rules.is_paused or rules.is_outside_hours:
-            counts["at a paused site" if rules.is_paused else "at a site outside its hours"] += (
-                count
-            )
-        elif not includes_offline:
-            counts["offline"] += count
+    counts = count_unavailable_boxes(scheduler, job)
+    if includes_offline:
+        del counts[OFFLINE]
     obstacle = _find_unmet_requirement(job, fleet, has_unavailable_boxes=bool(counts))
     assert obstacle is not None
-    notes = [f"{count} with dataset {dataset!r} are {cause}" for cause, count in counts.items()]
-    return Obstacle(obstacle.setting, "; ".join([obstacle.description, *notes]))
+    if not counts:
+        return obstacle
+    setting = obstacle.setting
+    eligible_count = np.count_nonzero(job.compute_lease_rates(fleet)[0])
+    would_suffice = eligible_count + counts.total() >= job.spec.min_updates
+    if not setting or (setting == "min_updates" and would_suffice):
+        setting = counts.most_common(1)[0][0].setting
+    return Obstacle(setting, f"{obstacle.description}; {describe_causes(counts, job.spec.dataset)}")
 
 
 def _find_unmet_requirement(
@@ -140,50 +135,23 @@ def _find_slow_setting(job: Requirements, lease_seconds: float) -> str:
     return max(seconds, key=seconds.__getitem__)
 
 
-def _find_refusal(job: Requirements, capacity: Capacity) -> Obstacle | None:
-    """Return why boxes that have the job's dataset would refuse it even with its code."""
-    spec = job.spec
-    if is_withdrawn(capacity, job.tenants, job.tasks):
-        return Obstacle("", "have withdrawn from it")
-    if capacity.tenants is not None and not set(job.tenants).issubset(capacity.tenants):
-        return Obstacle("tenant", "do not accept its tenant")
-    if (condition := find_unmet_condition(capacity, spec)) is None:
-        return None
-    setting = "config" if "[config]" in condition else "privacy"
-    rules = capacity.privacy
-    if rules and spec.min_updates < rules.min_boxes:
-        setting = (
-            "privacy" if rules.find_violation(spec.privacy, rules.min_boxes) else "min_updates"
-        )
-    return Obstacle(setting, f"cannot run it because {condition}")
-
-
 def _explain_missing_offer(
     job: Requirements, fleet: FleetSnapshot, *, has_unavailable_boxes: bool
 ) -> Obstacle:
     spec = job.spec
     counts = np.bincount(fleet.group_indices, minlength=len(fleet.groups)).tolist()
     groups = [(group, count) for group, count in zip(fleet.groups, counts, strict=True) if count]
-    with_dataset = [(group, count) for group, count in groups if spec.dataset in group.datasets]
+    dataset_count = sum(count for group, count in groups if spec.dataset in group.datasets)
     code_count = sum(count for group, count in groups if has_code(group, spec))
-    setting, offers = "trainer", f"{code_count} have trainer {spec.trainer!r}"
+    offers = f"{code_count} have trainer {spec.trainer!r}"
     if spec.bundle is not None:
-        setting = "bundle"
         offers = (
             f"{code_count} may run bundle {get_bundle_key(spec.bundle)}, which needs the site's "
             f"approval and [bundles] in the box's policy"
         )
-    if with_dataset or not has_unavailable_boxes:
-        dataset_count = sum(count for _, count in with_dataset)
+    if dataset_count or not has_unavailable_boxes:
         offers = f"{dataset_count} offer dataset {spec.dataset!r} and {offers}"
-        setting = setting if with_dataset else "dataset"
-    else:
-        setting = ""
-    refusals: Counter[str] = Counter()
-    for group, count in with_dataset:
-        if refusal := _find_refusal(job, group):
-            refusals[refusal.description] += count
-            setting = refusal.setting if has_code(group, spec) else setting
-    summary = f"none of {sum(counts)} boxes offers the task to tenant {spec.tenant!r}: {offers}"
-    notes = [f"{count} {description}" for description, count in refusals.items()]
-    return Obstacle(setting, "; ".join([summary, *notes]))
+    return Obstacle(
+        "" if dataset_count or has_unavailable_boxes else "dataset",
+        f"none of {sum(counts)} boxes offers the task to tenant {spec.tenant!r}: {offers}",
+    )

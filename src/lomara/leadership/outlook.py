@@ -6,6 +6,7 @@ import numpy as np
 
 from lomara.core.demand import is_waiting_for_members
 from lomara.core.rounds import MAX_ROUND_FACTOR
+from lomara.leadership.availability import FAILING
 from lomara.leadership.obstacles import SNAPSHOT_TOLERANCE, Obstacle, find_obstacle
 from lomara.protocol.api import Outlook, ShareStatus
 from lomara.protocol.tasks import TaskSpec
@@ -76,6 +77,11 @@ def get_outlook(
     outlook.fleet_fraction = status.entitled_slot_count / max(slot_count, 1.0)
     if is_waiting_for_members(job.job) and obstacle is None:
         outlook.limiting_setting, outlook.expected_share = "merge_size", 0.0
+    elif obstacle is None and _lacks_working_boxes(job, status):
+        outlook.limiting_setting, outlook.expected_share = (
+            _find_failure_setting(scheduler, job),
+            0.0,
+        )
     elif (
         status.window_share is not None
         and job.lag_seconds > policy.FLOOR_LAG_SECONDS
@@ -85,9 +91,47 @@ def get_outlook(
         outlook.expected_share = min(status.window_share, 1.0)
         names = [name for name, _ in job.conflicts.most_common(MAX_CONFLICT_COUNT)]
         outlook.conflicting_tasks = names or outlook.conflicting_tasks
-        if not outlook.conflicting_tasks and outlook.limiting_setting != "max_leases":
-            outlook.limiting_setting = "max_staleness"  # Its other boxes are too slow for it.
+        if is_limited_by_failures(status):
+            outlook.limiting_setting = _find_failure_setting(scheduler, job)
+        elif (
+            not outlook.conflicting_tasks
+            and outlook.limiting_setting != "max_leases"
+            and _has_slow_boxes(scheduler, job)
+        ):
+            outlook.limiting_setting = "max_staleness"
     return outlook
+
+
+def is_limited_by_failures(status: ShareStatus) -> bool:
+    """Whether the task lacks share, and its failing boxes account for half of that or more."""
+    if status.window_share is None or status.window_share >= BINDING_FRACTION:
+        return False
+    failing_count = status.unavailable_box_counts.get(FAILING.code, 0)
+    return 2 * failing_count > (1 - status.window_share) * status.eligible_box_count
+
+
+def _lacks_working_boxes(job: JobState, status: ShareStatus) -> bool:
+    """Whether a round needs a box whose last lease failed."""
+    failing_count = status.unavailable_box_counts.get(FAILING.code, 0)
+    working_count = status.eligible_box_count - failing_count
+    return failing_count > 0 and job.has_rounds and working_count < job.job.spec.min_updates
+
+
+def _find_failure_setting(scheduler: Scheduler, job: JobState) -> str:
+    """Return the setting behind the job's last failure. Only a missed deadline has one."""
+    errors = scheduler.state.tasks[job.job.tasks[0]].last_errors
+    error_types = [name for name in errors if name != "revoked"]
+    last_type = max(error_types, key=lambda name: errors[name].time, default="")
+    return "max_staleness" if last_type == "expired" else ""
+
+
+def _has_slow_boxes(scheduler: Scheduler, job: JobState) -> bool:
+    """Whether a lease that starts at the end of a round can be too late on some box."""
+    rates, durations = job.requirements.compute_lease_rates(scheduler.planner.supply_table.fleet)
+    slowdown = scheduler.fleet.take_census(scheduler.state.time).max_slowdown
+    spec = job.job.spec
+    seconds = durations[rates > 0].max(initial=0.0) - spec.train_seconds + job.train_seconds
+    return bool(seconds * slowdown > spec.max_staleness * spec.round_seconds)
 
 
 def _get_duty(spec: TaskSpec, supply: Supply, slot_count: float) -> float:

@@ -210,6 +210,9 @@ class ShareStatus(Struct):
     floor_slot_count: float = 0.0  # With fewer slots, it suspends the leases of other tasks.
     outlook: Outlook | None = None  # None unless the task is running.
     failure_streak: int = 0  # Leases that failed in a row. 0 if only a few of its boxes fail.
+    # Boxes with its dataset that do not run it: their number by cause, and the same as text.
+    unavailable_box_counts: dict[str, int] = {}
+    unavailable_boxes: str = ""
 
 
 class RoundStatus(Struct):
@@ -331,6 +334,8 @@ class TaskDetail(TaskSummary):
     changes: list[TaskChange] = []  # The latest ones that `spec` includes.
     pending_changes: list[TaskChange] = []
     best_version: int | None = None
+    undecided_versions: list[int] = []  # Retained, because they may yet prove better.
+    panel_site_counts: dict[str, int] = {}  # The boxes that evaluate its versions, by site.
     privacy: PrivacyStatus | None = None
     splits: list[Split] = []
     rejected_boxes: list[RejectedBox] = []  # The most recent ones, oldest first.
@@ -347,6 +352,7 @@ class SiteScalars(Struct):
     version: int
     report_count: int  # The updates or evaluations in the means.
     values: dict[str, float]
+    non_finite_counts: dict[str, int] = {}  # The reports that `values` omits.
 
 
 class SiteMetrics(Struct):

@@ -2,8 +2,9 @@
 
 import math
 from array import array
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Sequence
+from typing import NamedTuple
 
 import numpy as np
 from msgspec import Struct
@@ -15,6 +16,9 @@ from lomara.protocol.box import Capacity
 from lomara.scheduling.drf import FloatArray
 from lomara.scheduling.jobs import JobState
 from lomara.scheduling.requirements import FleetSnapshot
+
+# A census reads every box, so it is reused for this long for each 100 boxes.
+CENSUS_SECONDS_PER_100_BOXES = 0.05
 
 
 class HeldLease(Struct, gc=False):
@@ -88,6 +92,46 @@ class BoxState(Struct, eq=False):
         return not is_used and self.group.offered[job.index] > 0
 
 
+class BoxKind(NamedTuple):
+    """What decides whether a box is available to a task whose dataset it declares."""
+
+    group: BoxGroup
+    is_online: bool
+    site: str  # Empty unless the site's rules withhold the box's datasets.
+
+
+class Census(NamedTuple):
+    """Counts of boxes, from which a task's status is explained."""
+
+    time: float
+    kinds: dict[str, list[tuple[BoxKind, int]]]  # By declared dataset.
+    failing_counts: Counter[str]  # The online boxes whose last lease of a job failed, by job name.
+    max_slowdown: float  # Of a measured training speed or uplink, against the declared one.
+
+
+def _create_census(boxes: list[BoxState], jobs: Sequence[JobState], now: float) -> Census:
+    counts = Counter(
+        (x.group, x.is_online, "", x.capacity.datasets)
+        if x.capacity.datasets
+        else (x.group, x.is_online, x.box.site, get_declared_capacity(x.box).datasets)
+        for x in boxes
+    )
+    kinds = defaultdict(list)
+    for (group, is_online, site, datasets), count in counts.items():
+        for dataset in set(datasets):
+            kinds[dataset].append((BoxKind(group, is_online, site), count))
+    online_boxes = [box for box in boxes if box.is_online]
+    job_indexes = {job.job.name: index for index, job in enumerate(jobs)}
+    failing_counts = Counter(
+        name
+        for box in online_boxes
+        for name in box.failures
+        if name in job_indexes and box.group.offered[job_indexes[name]]
+    )
+    slowdowns = (max(x.slowdown, x.capacity.uplink_mbps / x.uplink_limit) for x in online_boxes)
+    return Census(now, kinds, failing_counts, max(slowdowns, default=1.0))
+
+
 class Fleet:
     def __init__(self) -> None:
         self.boxes: dict[str, BoxState] = {}
@@ -100,7 +144,7 @@ class Fleet:
         self._free_indices: list[int] = []  # Of groups.
         self._snapshots: dict[bool, FleetSnapshot] = {}  # The last ones, by include_offline.
         self._rows = array("d")  # For each box: is_online, its group's index, uplink and downlink.
-        self._unavailable_counts: Counter[tuple[str, tuple[str, ...]]] | None = None
+        self._census: Census | None = None
 
     def set_jobs(self, jobs: Sequence[JobState]) -> None:
         self.jobs, self.offering_counts = jobs, np.zeros(len(jobs))
@@ -124,7 +168,6 @@ class Fleet:
         row = (state.is_online, group.index, capacity.uplink_mbps, capacity.downlink_mbps)
         self._rows[4 * state.index : 4 * state.index + 4] = array("d", row)
         self.change_count += 1
-        self._unavailable_counts = None
         return state
 
     def remove_box(self, name: str) -> BoxState:
@@ -135,18 +178,13 @@ class Fleet:
         self._rows[4 * state.index : 4 * state.index + 4] = self._rows[-4:]
         del self.indexed_boxes[-1], self._rows[-4:]
         self._snapshots.clear()
-        self._unavailable_counts = None
         return state
 
-    def count_unavailable_boxes(self) -> Counter[tuple[str, tuple[str, ...]]]:
-        """Count the boxes that are offline or may offer no dataset, by site and declared ones."""
-        if self._unavailable_counts is None:
-            self._unavailable_counts = Counter(
-                (state.box.site, get_declared_capacity(state.box).datasets)
-                for state in self.indexed_boxes
-                if not (state.is_online and state.capacity.datasets)
-            )
-        return self._unavailable_counts
+    def take_census(self, now: float) -> Census:
+        max_age_seconds = len(self.boxes) // 100 * CENSUS_SECONDS_PER_100_BOXES
+        if self._census is None or now >= self._census.time + max_age_seconds:
+            self._census = _create_census(self.indexed_boxes, self.jobs, now)
+        return self._census
 
     def take_snapshot(
         self, *, include_offline: bool = False, tolerance: float = 0.0

@@ -5,6 +5,7 @@ from lomara.core.evaluation_retries import list_failing_boxes
 from lomara.core.members import count_member_boxes, count_reported_boxes, find_member_below_minimum
 from lomara.core.rounds import list_sum_ids
 from lomara.core.state import ClusterState, Job, Task
+from lomara.leadership.availability import FAILING
 from lomara.leadership.explanations import describe_incomplete_family
 from lomara.protocol.api import ShareStatus
 from lomara.protocol.limits import describe_excess
@@ -38,6 +39,10 @@ def _describe_failures(share: ShareStatus) -> str:
     return f"its last {share.failure_streak} leases failed, expired or were refused; see its errors"
 
 
+def _add_causes(description: str, share: ShareStatus) -> str:
+    return "; ".join(filter(None, (description, share.unavailable_boxes)))
+
+
 def _describe_evaluation_stall(
     state: ClusterState, task: Task, job: Job, share: ShareStatus
 ) -> str:
@@ -45,14 +50,14 @@ def _describe_evaluation_stall(
     count = task.versions[-1].evaluation_count
     progress = f"it has {count} of evaluation_box_count={required_count} evaluations"
     if share.eligible_box_count < required_count and not task.running_count:
-        return f"{progress}, and {share.eligible_box_count} boxes can run it"
+        return _add_causes(f"{progress}, and {share.eligible_box_count} boxes can run it", share)
     if names := [name for name in list_failing_boxes(task) if name in task.panel.members]:
         error_type = task.evaluation_retries[names[-1]].error_type
         return f"{progress}, and {len(names)} boxes fail, such as {names[-1]} with {error_type}"
     # An abort restarts open_time, and a failed lease can restart demand_time.
     idle_seconds = state.time - min(job.open_round.open_time, job.demand_time)
     if idle_seconds > (spec.max_staleness + 2) * spec.round_seconds:
-        return f"after {idle_seconds:.0f} s, {progress}"
+        return _add_causes(f"after {idle_seconds:.0f} s, {progress}", share)
     return ""
 
 
@@ -103,7 +108,8 @@ def describe_stall(
     if job.demand != "train" or (current.box_count >= required_count and member is None):
         return ""
     if share.eligible_box_count < required_count:
-        return f"a version needs {required_count} boxes, and {share.eligible_box_count} can run it"
+        supply = f"{share.eligible_box_count} can run it"
+        return _add_causes(f"a version needs {required_count} boxes, and {supply}", share)
     if cause := _describe_needed_rejections(job, required_count, share.eligible_box_count):
         return cause
     if share.failure_streak:
@@ -120,8 +126,10 @@ def describe_stall(
                 f"only {count_member_boxes(current, member)} of the round's boxes have samples of "
                 f"task {member}, fewer than it needs; {advice}"
             )
-        return (
-            f"after {idle_seconds:.0f} s of training, the round has {current.box_count} of the "
-            f"{required_count} boxes that it needs"
-        )
+        progress = f"the round has {current.box_count} of the {required_count} boxes that it needs"
+        return _add_causes(f"after {idle_seconds:.0f} s of training, {progress}", share)
+    working_count = share.eligible_box_count - share.unavailable_box_counts.get(FAILING.code, 0)
+    if idle_seconds > spec.round_seconds and working_count < required_count:
+        supply = f"{working_count} run it without failures"
+        return _add_causes(f"a version needs {required_count} boxes, and {supply}", share)
     return ""

@@ -152,6 +152,8 @@ def get_task(call: Call) -> api.TaskDetail:
         changes=task.changes,
         pending_changes=task.pending_changes,
         best_version=best.number if (best := find_best_version(task)) else None,
+        undecided_versions=task.panel.candidate_numbers[1:],
+        panel_site_counts=dict(task.panel.count_members()),
         privacy=_describe_privacy(task),
         splits=task.splits,
         rejected_boxes=_list_rejected_boxes(job),

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from lomara.coordinator.api.calls import Action, Call, Change, Query
 from lomara.core import retention
 from lomara.core.commands import PinVersion
-from lomara.core.metrics import compute_means
+from lomara.core.metrics import compute_means, get_non_finite_counts
 from lomara.core.state import SiteMeans, Task, Version
 from lomara.protocol import api
 from lomara.protocol.errors import LomaraError
@@ -35,10 +35,9 @@ def describe_version(task: Task, version: Version) -> api.VersionInfo:
         publish_wall_time=version.publish_wall_time,
         epsilon=task.info.privacy.get_epsilon(version.number) if task.info.privacy else None,
         non_finite_counts={
-            f"{source}/{name}": mean.non_finite_count
+            f"{source}/{name}": count
             for source, means in (("training", version.metrics), ("evaluation", version.evaluation))
-            for name, mean in means.items()
-            if mean.non_finite_count
+            for name, count in get_non_finite_counts(means).items()
         },
     )
 
@@ -103,7 +102,8 @@ def list_recent_versions(call: Call) -> api.VersionList:
 
 
 def _describe_means(version: int, site: SiteMeans) -> api.SiteScalars:
-    return api.SiteScalars(version, site.report_count, compute_means(site.means))
+    values, counts = compute_means(site.means), get_non_finite_counts(site.means)
+    return api.SiteScalars(version, site.report_count, values, counts)
 
 
 def list_site_metrics(call: Call) -> api.SiteMetricsList:

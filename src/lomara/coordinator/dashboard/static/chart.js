@@ -48,22 +48,37 @@ function createPlot({ positions, lines }, minimum, maximum, selectedIndex) {
   );
 }
 
+// Without a selection it shows the last report, with its position if later ones have none.
+function createLegend({ label, className, values, problems = [] }, selectedIndex, formatValue, formatPosition) {
+  const lastIndex = values.findLastIndex((value, index) => value !== null || problems[index]);
+  if (lastIndex < 0) return null;
+  const index = selectedIndex ?? lastIndex;
+  const text = problems[index] || (values[index] === null ? formatMetric(null) : formatValue(values[index]));
+  const isOutdated = selectedIndex === null && lastIndex < values.length - 1;
+  return createElement(
+    "span",
+    "",
+    createElement("i", `swatch ${className}`),
+    `${label} `,
+    createElement("b", problems[index] ? "bad" : "", text),
+    isOutdated && ` at ${formatPosition(lastIndex)}`,
+  );
+}
+
 // Each of `lines` is {label, className, values}, with one value or null for each of `positions`.
+// It may have `problems` too: for each position, a text that the legend shows instead of the value.
 // formatPosition takes an index. formatValue takes a value, and one from which to distinguish it.
 export function createChart(options) {
   const { key, title, positions, formatPosition, formatValue = formatMetric, className = "" } = options;
   const lines = options.lines.filter((line) => line.values.some((value) => value !== null));
   const selectedIndex = cursor?.key === key && lines.length ? findNearestIndex(positions, cursor.position) : null;
-  const legend = lines.map(({ label, className, values }) => {
-    const value = selectedIndex === null ? values.findLast((item) => item !== null) : values[selectedIndex];
-    const text = createElement("b", "", value === null ? formatMetric(null) : formatValue(value));
-    return createElement("span", "", createElement("i", `swatch ${className}`), `${label} `, text);
-  });
+  const legend = options.lines.map((line) => createLegend(line, selectedIndex, formatValue, formatPosition));
   const heading = selectedIndex === null ? title : `${title} at ${formatPosition(selectedIndex)}`;
   const caption = createElement("figcaption", "", createElement("span", "name", heading), legend);
   const chart = setKey(key, createElement("figure", `chart ${className}`, caption));
   if (lines.length === 0) {
-    chart.append(createElement("div", "placeholder", createNote(options.emptyText ?? "No data yet.")));
+    const text = legend.some(Boolean) ? "No value is finite." : (options.emptyText ?? "No data yet.");
+    chart.append(createElement("div", "placeholder", createNote(text)));
     return chart;
   }
   const values = lines.flatMap((line) => line.values).filter((value) => value !== null);

@@ -2,14 +2,33 @@
 
 import { createChart } from "./chart.js";
 import { createBadge } from "./elements.js";
+import { formatMetric, formatPlural } from "./format.js";
 import { createShareBadge, createSlotChart } from "./shares.js";
 
 const PREFERRED_METRICS = ["accuracy", "loss"];
 
-export const getMetric = (values, name) => (values && Object.hasOwn(values, name) ? values[name] : null);
+const NO_METRIC = { value: null, problem: "" };
+
+// Returns {value, problem} by name. `problem` describes a mean that omits non-finite reports.
+// nonFiniteCounts has each name after `prefix`.
+export function readMetrics(means = {}, nonFiniteCounts = {}, prefix = "") {
+  const metrics = new Map(Object.entries(means).map(([name, value]) => [name, { value, problem: "" }]));
+  for (const [key, count] of Object.entries(nonFiniteCounts).filter(([key]) => key.startsWith(prefix))) {
+    const name = key.slice(prefix.length);
+    const { value } = metrics.get(name) ?? NO_METRIC;
+    const problem =
+      value === null ? "not finite" : `${formatMetric(value)}, ${formatPlural(count, "report")} not finite`;
+    metrics.set(name, { value, problem });
+  }
+  return Object.fromEntries(metrics);
+}
+
+export const readTraining = (version) => readMetrics(version.metrics, version.non_finite_counts, "training/");
+export const readEvaluation = (version) => readMetrics(version.evaluation, version.non_finite_counts, "evaluation/");
+export const getMetric = (metrics, name) => (Object.hasOwn(metrics, name) ? metrics[name] : NO_METRIC);
 
 export function listMetricNames(valueTables) {
-  const names = new Set(valueTables.flatMap((values) => Object.keys(values ?? {})));
+  const names = new Set(valueTables.flatMap((values) => Object.keys(values)));
   return [...new Set([...PREFERRED_METRICS.filter((name) => names.has(name)), ...[...names].sort()])];
 }
 
@@ -54,16 +73,25 @@ export function createVersionCharts(task, versions, className, maxCount = Infini
       ]),
     ];
   }
-  const names = listMetricNames(versions.flatMap((version) => [version.metrics, version.evaluation]));
+  const [training, evaluation] = [versions.map(readTraining), versions.map(readEvaluation)];
+  const names = listMetricNames([...training, ...evaluation]);
   if (names.length === 0) return [create("Metrics", [])];
-  return names.slice(0, maxCount).map((name) =>
-    create(name, [
-      { label: "training", className: "primary", values: versions.map((version) => getMetric(version.metrics, name)) },
-      {
-        label: "held-out",
-        className: "secondary",
-        values: versions.map((version) => getMetric(version.evaluation, name)),
-      },
-    ]),
-  );
+  // A diverged model can still have a finite accuracy, which must not hide its loss.
+  const latest = [training, evaluation].map((tables) => tables.findLast((table) => Object.keys(table).length) ?? {});
+  const hasProblem = (name) => latest.some((metrics) => getMetric(metrics, name).problem);
+  names.sort((first, second) => hasProblem(second) - hasProblem(first));
+  const createLine = (label, className, tables, name) => ({
+    label,
+    className,
+    values: tables.map((metrics) => getMetric(metrics, name).value),
+    problems: tables.map((metrics) => getMetric(metrics, name).problem),
+  });
+  return names
+    .slice(0, maxCount)
+    .map((name) =>
+      create(name, [
+        createLine("training", "primary", training, name),
+        createLine("held-out", "secondary", evaluation, name),
+      ]),
+    );
 }

@@ -34,10 +34,19 @@ import {
   toRealSeconds,
 } from "./format.js";
 import { formatShare, isUnderShare } from "./shares.js";
-import { createShareChart, createTaskBadge, createVersionCharts, getMetric, listMetricNames } from "./task_charts.js";
+import {
+  createShareChart,
+  createTaskBadge,
+  createVersionCharts,
+  getMetric,
+  listMetricNames,
+  readEvaluation,
+  readMetrics,
+  readTraining,
+} from "./task_charts.js";
 
 const PAGE_SIZE = 1000;
-const MAX_KEPT_VERSION_COUNT = 101; // The pinned ones and the best one.
+const MAX_KEPT_VERSION_COUNT = 150; // The pinned ones and the candidates for the best one.
 
 async function fetchVersions(fetchJson, path) {
   const { versions } = await fetchJson(`${path}/versions?limit=${PAGE_SIZE}`);
@@ -63,6 +72,7 @@ function createExplanation({ stall, share, status }) {
     stall && [createElement("b", "", "Stalled. "), formatSentence(stall)],
     status === "running" &&
       share.reason && [createElement("b", "", "Why it gets no more leases: "), `${share.reason}.`],
+    share.unavailable_boxes && [createElement("b", "", "Unavailable boxes: "), `${share.unavailable_boxes}.`],
     share.outlook && describeOutlook(share.outlook),
   ].filter(Boolean);
   const className = stall ? "bad" : isUnderShare(share.window_share) ? "warning" : "neutral";
@@ -123,6 +133,9 @@ function createTaskTiles(task) {
   );
 }
 
+const createMetricCell = ({ value, problem }) =>
+  problem ? createElement("span", "bad", problem) : formatMetric(value);
+
 // getTraining and getEvaluation return an item's metrics by name.
 function listMetricColumns(items, getTraining, getEvaluation) {
   return [
@@ -131,7 +144,7 @@ function listMetricColumns(items, getTraining, getEvaluation) {
   ].flatMap(([getValues, label]) =>
     listMetricNames(items.map(getValues)).map((name) => [
       `${label} ${name}`,
-      (item) => formatMetric(getMetric(getValues(item), name)),
+      (item) => createMetricCell(getMetric(getValues(item), name)),
       "number",
     ]),
   );
@@ -142,6 +155,7 @@ function createVersionTable(status, task, versions) {
     `v${version.number} `,
     version.pinned && createBadge("pinned", "primary"),
     version.number === task.best_version && createBadge("best", "good"),
+    task.undecided_versions.includes(version.number) && createBadge("may be better"),
   ];
   const formatPublication = (version) =>
     version.publish_wall_time ? formatTime(version.publish_wall_time) : formatClusterTime(status, version.publish_time);
@@ -150,13 +164,10 @@ function createVersionTable(status, task, versions) {
   const columns = [
     ["Version", createLabel],
     ["Published", formatPublication],
-    ...listMetricColumns(
-      versions,
-      (version) => version.metrics,
-      (version) => version.evaluation,
-    ),
+    ...listMetricColumns(versions, readTraining, readEvaluation),
     task.privacy && ["ε spent", (version) => formatMetric(version.epsilon), "number"],
     ["Updates", (version) => formatCount(version.update_count), "number"],
+    task.spec.evaluation_box_count > 0 && ["Evaluations", (version) => formatCount(version.evaluation_count), "number"],
     ["Publish lag", formatLag, "number"],
     ["Model", (version) => (version.retained ? "retained" : createElement("span", "muted", "deleted"))],
     ["Digest", (version) => createCode(version.digest)],
@@ -176,8 +187,8 @@ function createSiteTable(sites) {
     ["Updates", (site) => formatCount(site.update_count), "number"],
     ...listMetricColumns(
       sites,
-      (site) => site.training?.values,
-      (site) => site.evaluation?.values,
+      (site) => readMetrics(site.training?.values, site.training?.non_finite_counts),
+      (site) => readMetrics(site.evaluation?.values, site.evaluation?.non_finite_counts),
     ),
     sites.some((site) => site.training) && ["Training from", (site) => formatSource(site.training, "update")],
     sites.some((site) => site.evaluation) && ["Held-out from", (site) => formatSource(site.evaluation, "evaluation")],
