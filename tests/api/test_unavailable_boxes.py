@@ -19,7 +19,7 @@ DIGEST = "a" * 64
 SITES = {"a": "north", "b": "north", "c": "north", "d": "south", "e": "south"}
 
 
-def create_leader(min_updates):
+def create_leader(**keys):
     leader = Leader()
     leader.controller.state.bundles[DIGEST] = Bundle("0-bundle", 1, "trainer", ["radiology"], 0.0)
     for site in ("north", "south"):
@@ -27,7 +27,7 @@ def create_leader(min_updates):
     for box, site in SITES.items():
         hello = Hello(1, box, site, replace(CAPACITY, bundles=None), [], [])
         leader.report("c", link.BoxJoined(1, hello))
-    keys = {"min_updates": min_updates, "target_updates": None, "train_seconds": 40}
+    keys |= {"target_updates": None, "train_seconds": 40}
     spec = create_spec(trainer=None, bundle=DIGEST, **keys)
     model = Blob("0-xray", "digest", 1000, ["a", "b"])
     leader.controller.apply(SubmitTask(spec, ModelInfo(1000, 250, 1.0), model))
@@ -78,6 +78,11 @@ def test_min_updates_is_at_fault_if_all_boxes_together_are_too_few():
     leader = create_leader(min_updates=6)
     set_rules(leader, "south", is_paused=True)
     assert get_status(leader, 5)[1].outlook.limiting_setting == "min_updates"
+
+
+def test_key_that_the_agents_are_too_old_for_is_at_fault():
+    leader = create_leader(min_updates=5, tensor_order=("head", "trunk"))
+    assert get_status(leader, 5)[1].outlook.limiting_setting == "tensor_order"
 
 
 def test_failing_boxes_are_not_taken_for_slow_ones():

@@ -129,3 +129,29 @@ def test_complete_panel_reads_the_fleet_rarely(monkeypatch):
     for _ in range(30):
         scenario.advance(1)
     assert len(times) == 3
+
+
+def test_site_with_min_sum_size_adds_no_box_for_a_paused_site():
+    """Two means that differ by one box would approximate that box's values."""
+    scenario = PanelScenario("b0", evaluation_box_count=3)
+    scenario.state.gateway_sites["a"] = 2
+    scenario.connect("a0", "a1", "a2")
+    panel = scenario.get_panel()
+    scenario.set_rules("b", is_paused=True)
+    assert scenario.get_panel() == panel[:2]
+    scenario.set_rules("b", withdrawals=("tenant/task",))
+    assert scenario.get_panel() == ["a0", "a1", "a2"]
+
+
+def test_site_with_min_sum_size_gives_up_no_single_box_to_a_later_site():
+    scenario = PanelScenario("", evaluation_box_count=3)
+    scenario.state.gateway_sites["a"] = 2
+    scenario.connect("a0", "a1", "a2")
+    assert get_sites(scenario.get_panel()) == "aaa"
+    scenario.connect("b0")
+    assert get_sites(scenario.get_panel()) == "aaab"
+
+    state, task = scenario.state, scenario.task
+    mean = [Evaluation(f"a{index}:1", 10, {"task": {"loss": 1.0}}) for index in range(3)]
+    panels.record_evaluation(state, task, task.versions[0], mean)
+    assert panels.list_missing_boxes(state, task, task.versions[0]) == ["b0"]

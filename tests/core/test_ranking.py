@@ -4,10 +4,11 @@ import math
 import random
 
 import pytest
-from support.evaluations import Site, get_result, list_pending
+from support.evaluations import Site, get_result, list_pending, run_evaluation_lease
 from support.panels import PanelScenario
+from support.scenario import FAMILY, Scenario
 
-from lomara.core import retention
+from lomara.core import commands, retention
 from lomara.core.ranking import MAX_CANDIDATE_COUNT
 from lomara.protocol import link
 from lomara.protocol.box import PrivacyRules
@@ -153,6 +154,28 @@ def test_no_two_means_of_a_version_share_a_box(boxes, expected_candidates):
     pairs = [(mean.version, x.lease[0]) for mean in site.released_means for x in mean.evaluations]
     assert len(pairs) == len(set(pairs))
     assert site.task.panel.candidate_numbers == expected_candidates
+
+
+def test_each_merged_task_keeps_its_own_panel_and_best_version_through_a_split():
+    scenario, losses = Scenario(), {"left": [3, 1, 2], "right": [3, 2, 1]}
+    keys = {"evaluation_box_count": 1, "best_metric": "loss", "retain_versions": 1}
+    for name in losses:
+        scenario.submit(name, merge_size=2, **keys, **FAMILY)
+    scenario.compose("left")
+    evaluators = set()
+    for number, published_tasks in enumerate([[], ["left"], ["left", "right"]]):
+        if number == 2:
+            scenario.apply(commands.SplitJob([["left"], ["right"]]))
+        for name in published_tasks:
+            scenario.upload(scenario.grant("a", name))
+            scenario.publish(name)
+        scenario.advance(1)
+        for name in losses:
+            (box,) = list_pending(scenario, name)
+            run_evaluation_lease(scenario, box, losses[name][number], task=name)
+            evaluators.add((name, box))
+    best = [retention.find_best_version(task).number for task in scenario.state.tasks.values()]
+    assert (best, len(evaluators)) == ([1, 2], 2)
 
 
 def test_stored_results_are_bounded(monkeypatch):

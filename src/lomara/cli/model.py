@@ -44,8 +44,9 @@ def list_versions(
     if as_json:
         print_json(versions)
         return
+    headers = ("version", "updates", "size", "retained", "training", "evaluation", "not finite")
     print_table(
-        ("version", "updates", "size", "retained", "training", "evaluation", "not finite"),
+        (*headers, "evaluated by"),
         [
             (
                 version.number,
@@ -55,6 +56,7 @@ def list_versions(
                 version.metrics if version.epsilon is None else {"epsilon": version.epsilon},
                 version.evaluation,
                 version.non_finite_counts,
+                version.evaluation_count,
             )
             for version in versions
         ],

@@ -39,9 +39,12 @@ def list_contested_versions(task: Task) -> list[Version]:
 
 
 def _is_mean_incomplete(task: Task, version: Version) -> bool:
-    """A task that only evaluates needs its remaining results to finish, even after a change."""
-    is_closed = version.has_earlier_evaluations and task.spec.max_versions != 0
-    return version.evaluation_count < task.spec.evaluation_box_count and not is_closed
+    required_count = task.spec.evaluation_box_count
+    if task.spec.max_versions == 0:  # It needs all results to finish, even after a change.
+        return version.evaluation_count < required_count
+    # min_sum_size can make a panel larger than evaluation_box_count.
+    required_count = max(required_count, len(task.panel.members))
+    return version.evaluation_count < required_count and not version.has_earlier_evaluations
 
 
 def list_lacking_members(state: ClusterState, task: Task, version: Version) -> list[str]:
@@ -125,7 +128,7 @@ def record_evaluation(
 ) -> bool:
     """Store one box's result, or a min_sum_size mean. Return whether it has a declared scalar.
 
-    The version's published means take its first evaluation_box_count results. Later ones serve
+    The version's published means take as many results as the panel has members. Later ones serve
     only to compare it with other versions.
     """
     spec, panel = task.spec, task.panel
