@@ -56,7 +56,7 @@ async def test_update_keeps_dtypes_and_is_logged(worker, tmp_path, state_path):
     entries = [json.loads(line) for line in (state_path / "egress.jsonl").read_text().splitlines()]
     kinds = [entry.get("content", {}).get("type", entry["message"]) for entry in entries]
     assert kinds == ["hello", "evaluation", "release", "update", "release"]
-    assert entries[2]["digest"] == request.digest
+    assert entries[3]["digest"] == request.digest
 
 
 @pytest.mark.slow

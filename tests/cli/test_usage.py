@@ -55,7 +55,8 @@ def test_each_role_sees_its_own_usage(clients):
     for row in list_rows(clients["maya"]):
         assert row.task_id == task.id and 0 < row.device_seconds < 120
         assert row.upload_bytes == 2 * task.info.update_bytes
-        assert row.download_bytes == pytest.approx(3 * task.latest.size, rel=0.2)
+        # Two versions are trained, and three are evaluated.
+        assert row.download_bytes == pytest.approx(5 * task.latest.size, rel=0.2)
 
 
 def test_usage_command_selects_months_and_dimensions(clients):

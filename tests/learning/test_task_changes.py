@@ -116,9 +116,8 @@ def test_pinned_and_best_versions_outlive_retention(client, run_command, tmp_pat
     submit_waiting_task(client, "kept", max_versions=6, config={"optimum": 2}, **fields)
     run_command("model", "pin", "kept", "--version", 0)
     client.update_task("kept", {"min_updates": 3})
-    wait_until(lambda: client.get_version("kept").number == 6)
 
-    assert [item.number for item in client.list_versions("kept") if item.retained] == [0, 2, 5, 6]
+    wait_until(lambda: [x.number for x in client.list_versions("kept") if x.retained] == [0, 2, 6])
     pulled = json.loads(
         run_command("model", "pull", "kept", "--version", "best", "-o", tmp_path, "--json")
     )

@@ -1,10 +1,14 @@
 """The scheduling of leases that only evaluate."""
 
 import pytest
+from msgspec.structs import replace
 from support.scenario import FAMILY
 from support.scheduled_scenario import ScheduledScenario
 
 from lomara.core.commands import UpdateTask
+from lomara.simulation.virtual.simulator import Simulator
+from lomara.simulation.workload import Scale, create_task_spec, load_workload
+from lomara.verification.report import create_report
 
 
 def start_final_evaluations(**settings):
@@ -165,3 +169,20 @@ def test_every_member_of_a_merged_job_is_evaluated():
 
     counts = [[x.evaluation_count for x in task.versions] for task in scenario.state.tasks.values()]
     assert counts == [[3] * 4, [2] * 4]
+
+
+@pytest.mark.slow
+def test_panels_of_a_full_fleet_evaluate_within_their_shares(monkeypatch):
+    """A box trains each of the consortium's tasks only rarely."""
+
+    def create_spec(workload, task):
+        return replace(create_task_spec(workload, task), evaluation_box_count=10)
+
+    monkeypatch.setattr("lomara.simulation.virtual.simulator.create_task_spec", create_spec)
+    simulator = Simulator(replace(load_workload("consortium", Scale(0.05)), duration_seconds=1500))
+    report = create_report(simulator.run(), include_bound=False)
+
+    tasks = simulator.controller.state.tasks.values()
+    counts = [x.evaluation_count for task in tasks for x in task.versions if x.publish_time < 900]
+    assert sum(counts) >= 0.98 * 10 * len(counts)
+    assert report.worst_share >= 0.9 and not report.is_broken

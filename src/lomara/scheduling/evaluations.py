@@ -40,12 +40,12 @@ def create_evaluation_offers(
 def _is_training_first(
     box: BoxState, job: JobState, pending: PendingEvaluation, now: float
 ) -> bool:
-    """Return True if the box has used up its budget, or would miss the round by evaluating."""
+    """Return True if the box has evaluated for long, or would miss the round by evaluating."""
     if not (job.is_open and job.index >= 0 and box.is_available(job)):
         return False
     if (training := create_offer(box, job, now)) is None:
         return False
-    if job.evaluation_budgets.get(box.box.name, 0.0) < 0:
+    if now < job.training_first_times.get(box.box.name, now):
         return True
     seconds = estimate_evaluation_seconds(box, job) + estimate_shared_seconds(box, job)
     return pending.is_latest and now + policy.TIME_MARGIN * seconds > training.deadline
@@ -92,14 +92,12 @@ def _compute_value(box: BoxState, job: JobState, now: float) -> float:
 
 
 def record_run_time(box: BoxState, held: HeldLease, has_result: bool, now: float) -> None:
-    """Account for a stopped lease, of either kind, of a job with an evaluation_box_count."""
+    """Account for an evaluation lease that has stopped."""
     job, name, seconds = held.job, box.box.name, held.run_seconds
-    budgets = job.evaluation_budgets
-    if held.lease.train:
-        if name in budgets:
-            budgets[name] = seconds
-        return
-    budgets[name] = budgets.get(name, 0.0) - seconds
+    # A token bucket with a rate of half the box's time, whose burst is one training lease.
+    burst_seconds = job.lease_seconds * job.duration_factor
+    start_time = max(job.training_first_times.get(name, -math.inf), now - seconds - burst_seconds)
+    job.training_first_times[name] = min(start_time + 2 * seconds, now + seconds)
     if has_result:
         # The estimate follows the slower boxes, since it sets every box's timeout.
         previous_seconds = job.evaluation_seconds or 0.0

@@ -75,8 +75,8 @@ class JobState:
         self.failed_boxes: set[str] = set()  # Those of failure_count.
         self.slow_import_seconds: dict[str, float] = {}  # By box. See record_slow_import.
         self.evaluation_seconds: float | None = None  # The run time of an evaluation lease.
-        # By box: the run time of its last training lease, less that of its evaluations since.
-        self.evaluation_budgets: dict[str, float] = {}
+        # By box: until then it prefers training, since evaluations have had half of its time.
+        self.training_first_times: dict[str, float] = {}
 
         # From the plan.
         self.supply = Supply()

@@ -168,7 +168,7 @@ class SchedulingObserver(StateObserver):
         seconds, job = held.run_seconds * lease.slot_count, held.job
         if reason == "expired" and release and release.error_type == SLOW_IMPORT_ERROR:
             estimates.record_slow_import(job, lease.box, held.run_seconds)
-        if job.job.spec.evaluation_box_count:
+        if not lease.train:
             record_run_time(box, held, reason == "evaluated", time)
         was_suspended = lease.suspended or lease.suspended_seconds
         is_void = reason == "revoked" or (reason == "expired" and was_suspended)

@@ -18,6 +18,8 @@ from lomara.verification.history import BoxUp
 MEDIAN_SAMPLE_COUNT = 20
 TRAINERS: tuple[str, ...] = get_args(ModelFamily)
 
+EVALUATION_TIME_FRACTION = 0.1  # Of the training time: one forward pass over fewer samples.
+
 
 def get_site_name(site_index: int) -> str:
     return f"site-{site_index}"

@@ -8,11 +8,10 @@ from lomara.agent.work import HeldOutMetrics, Update, WorkResult
 from lomara.protocol.box import Grant
 from lomara.protocol.clock import ClusterClock
 from lomara.simulation.models import ModelCatalog
-from lomara.simulation.population import SimulatedBox
+from lomara.simulation.population import EVALUATION_TIME_FRACTION, SimulatedBox
 
 # Real seconds. A process's boxes train one after another, while NumPy is in the CPU cache.
 _TRAINING_INTERVAL_SECONDS = 0.5
-_EVALUATION_TIME_FRACTION = 0.1  # Of the training time: one forward pass over fewer samples.
 
 
 @dataclass(slots=True)
@@ -60,7 +59,7 @@ class SimulatedWork:
         self._grant = grant
         self._duration_seconds = clock.to_real_seconds(grant.train_seconds / box.speed)
         if not grant.train:
-            self._duration_seconds *= _EVALUATION_TIME_FRACTION
+            self._duration_seconds *= EVALUATION_TIME_FRACTION
         self._model_prefix = bytearray()
         self._countdown = Countdown()
 

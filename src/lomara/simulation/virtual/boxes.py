@@ -7,7 +7,7 @@ from itertools import count
 from msgspec import Struct
 
 from lomara.aggregator.tickets import Ticket
-from lomara.protocol.box import PROTOCOL_VERSION, Hello, LeaseOutcome, Release, Slices
+from lomara.protocol.box import PROTOCOL_VERSION, Evaluation, Hello, LeaseOutcome, Release, Slices
 from lomara.protocol.link import (
     BoxJoined,
     BoxLeft,
@@ -18,7 +18,7 @@ from lomara.protocol.link import (
 )
 from lomara.protocol.uplink import MIN_UPDATE_FRACTIONS, divide_uplink, get_max_uplink
 from lomara.protocol.values import BYTES_PER_MEGABIT
-from lomara.simulation.population import Population, SimulatedBox
+from lomara.simulation.population import EVALUATION_TIME_FRACTION, Population, SimulatedBox
 from lomara.simulation.virtual.gateway import VirtualGateway
 from lomara.simulation.virtual.timeline import Timeline
 from lomara.simulation.virtual.worker import VirtualWorker
@@ -49,6 +49,7 @@ class VirtualLease(Struct, gc=False):
     abandon_time: float = math.inf  # Finite while its real link is too slow for its deadline.
     upload_rates: list[tuple[float, float]] | None = None
     route: tuple[VirtualGateway, Ticket] | None = None  # None: it uploads to the centre.
+    train: bool = True
 
     def advance(self, time: float) -> None:
         if self.uplink_mbps:
@@ -67,8 +68,10 @@ class VirtualLease(Struct, gc=False):
             if not self.uplink_mbps or time + work_seconds > self.work_deadline:
                 return max(time, self.work_deadline), "expired"
             time += work_seconds
-            if self.box.is_uplink_shared:
+            if self.box.is_uplink_shared and self.train:
                 return time, None
+        if not self.train:
+            return time, "evaluated"
         megabits, max_rate = max(0.0, self.remaining_megabits), self.max_uplink_mbps
         if rate and (end_time := time + megabits / rate) <= deadline:
             return end_time, "uploaded"
@@ -159,6 +162,7 @@ class VirtualFleet:
                     uplink_mbps,
                     grant.node,
                     base_versions,
+                    is_evaluation=not order.train,
                 )
             )
             max_uplink_mbps = get_max_uplink(spec.capacity, uplink_mbps, terms.is_uplink_fixed)
@@ -177,6 +181,10 @@ class VirtualFleet:
                 uplink_mbps,
                 now,
             )
+            if not order.train:
+                lease.train, lease.work_deadline = False, order.deadline
+                train_seconds = lease.work_seconds - download_seconds
+                lease.work_seconds = download_seconds + EVALUATION_TIME_FRACTION * train_seconds
             gateway = self.gateways.get(order.upload_worker)
             if gateway and gateway.is_running:
                 lease.route = (gateway, gateway.start_download(terms, order))
@@ -263,7 +271,7 @@ class VirtualFleet:
         self._share_uplink(lease.box, time)
 
     def _end_lease(self, lease: VirtualLease, time: float, outcome: LeaseOutcome) -> None:
-        assert outcome in ("uploaded", "expired", "revoked")
+        assert outcome in ("uploaded", "evaluated", "expired", "revoked")
         box = lease.box
         if box.is_uplink_shared:  # Events that arise within one tick can be slightly out of order.
             time = max(time, box.progress_time)
@@ -273,7 +281,19 @@ class VirtualFleet:
         self.running_count -= 1
         lease.advance(time)
         lease.wake_time = math.inf
-        self._record(history.LeaseEnd(time, lease.id, outcome, None, None, lease.upload_rates))
+        if outcome == "evaluated":
+            scalars = {lease.terms.members[0].task: {"loss": 1.0}}
+            box.home.reports.append(BoxSent(Evaluation(lease.id, box.spec.sample_count, scalars)))
+        self._record(
+            history.LeaseEnd(
+                time,
+                lease.id,
+                "failed" if outcome == "evaluated" else outcome,
+                None,
+                None,
+                lease.upload_rates,
+            )
+        )
         work_seconds = min(lease.active_seconds, lease.work_seconds)
         download_seconds = min(work_seconds, lease.download_seconds)
         train_seconds = work_seconds - download_seconds
