@@ -62,10 +62,22 @@ def test_untrained_tensors_follow_the_boxes_under_every_optimizer(optimizer_name
 def test_trained_tensor_converges_below_the_limit_and_diverges_above_it(optimizer_name, staleness):
     def measure_growth(factor):
         gain = factor * GAIN_LIMITS[optimizer_name][staleness]
-        errors = measure_errors(OptimizerSpec(optimizer_name), gain, staleness, 200)
+        errors = measure_errors(OptimizerSpec(optimizer_name, 1.0), gain, staleness, 200)
         return errors[-50:].max() / errors[50:100].max()
 
     assert measure_growth(0.9) < 1 < measure_growth(1.1)
+
+
+@pytest.mark.parametrize("stale_fraction", [1.0, 0.5], ids=["constant", "between_fresh_rounds"])
+def test_default_fedavgm_converges_if_each_lease_reaches_the_optimum(stale_fraction, staleness):
+    generator, errors = np.random.default_rng(0), []
+    rounds = StaleRounds(serialize_tensors({"weight": np.ones(())}), staleness)
+    for version in range(300):
+        lag = min(version, staleness) if generator.random() < stale_fraction else 0
+        update = ({"weight": np.zeros(())}, 7, lag)
+        errors.append(abs(rounds.publish([update], optimizer=OptimizerSpec("fedavgm"))["weight"]))
+
+    assert max(errors[-30:]) < 0.05
 
 
 def test_default_fedadam_stays_within_a_few_steps_of_the_optimum(staleness):

@@ -20,6 +20,7 @@ from lomara.leadership.credits import CreditLedger
 from lomara.protocol import api, link
 from lomara.protocol.box import Release
 from lomara.protocol.clock import REAL_TIME_CLOCK
+from lomara.protocol.tasks import OptimizerSpec
 from lomara.protocol.tensors import encode_update, parse_layout, serialize_tensors, view_tensors
 
 TRUNK, HEAD = "norm.running_mean", "head.running_mean"
@@ -219,6 +220,21 @@ def test_statistics_do_not_change_in_a_round_with_a_lost_base():
     assert scenario.get_value(name="weight") == pytest.approx(200 - 95 / np.sqrt(2))
     scenario.publish_value(7)
     assert scenario.get_value() == 7 and not scenario.get_manifest().has_lost_base
+
+
+@pytest.mark.parametrize(("declared", "expected"), [(None, [1 / 19, 1 / 17.2]), (1.0, [1, 1])])
+def test_default_rate_of_fedavgm_follows_the_staleness_also_after_a_split(declared, expected):
+    scenario = TensorScenario("xy", optimizer=OptimizerSpec("fedavgm", declared), **FAMILY)
+    oldest, _ = scenario.create_stale_leases()
+    assert scenario.last_order.optimizer.learning_rate == 1
+    scenario.upload_value(oldest, 3)
+    scenario.publish_round()
+    stale_rate = scenario.last_order.optimizer.learning_rate
+    scenario.apply(commands.SplitJob([["x"], ["y"]]))
+
+    scenario.publish_value(7)
+
+    assert [stale_rate, scenario.last_order.optimizer.learning_rate] == pytest.approx(expected)
 
 
 def test_model_without_statistics_has_no_plan_and_no_state():

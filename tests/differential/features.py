@@ -85,7 +85,10 @@ FACTORS = {
     "optimizer": {
         "fedavg": Feature(require_effect("optimizer.name", "fedavgm")),
         "fedavgm": Feature(
-            require_effect("optimizer.name", "fedavg"),
+            require_effect("optimizer.name", "fedavg"), optimizer={"name": "fedavgm"}
+        ),
+        "learning_rate": Feature(
+            require_effect("optimizer.learning_rate", 1.0),
             optimizer={"name": "fedavgm", "learning_rate": 0.5},
         ),
         "fedadam": Feature(
@@ -112,7 +115,8 @@ FACTORS = {
             lambda record: count_lease_members(record) == {1, 2},
             task_names=MEMBER_NAMES,
             keys=FAMILY_KEYS,
-            events={2: split_family},
+            # While only some of a site's boxes have a lease, a split delays their min_sum_size sum.
+            training_events={2: split_family},
         ),
     },
     "gateways": {
@@ -132,7 +136,9 @@ FACTORS = {
     },
     "failover": {
         "no_fault": Feature(lambda _: True),  # A loaded machine may still cause an election.
-        "failover": Feature(lambda record: count_leaders(record) > 1, events={3: kill_leader}),
+        "failover": Feature(
+            lambda record: count_leaders(record) > 1, upload_events={3: kill_leader}
+        ),
     },
     "sample_limit": {
         "uncapped": Feature(require_effect("max_sample_count", 50)),

@@ -68,11 +68,17 @@ class TaskReference:
         self._spec, self._versions = record.tasks[task].spec, record.tasks[task].versions
         self._residuals: dict[tuple[str, str], np.ndarray] = {}  # By box and tensor.
         self._moments: dict[str, tuple[np.ndarray, np.ndarray]] = {}
+        self._recent_staleness = 0.0
 
     def compute_versions(self) -> Iterator[Tensors]:
         """Yield versions 1 and later, in float64. Integer tensors are not yet rounded."""
         for number, previous in enumerate(self._versions[:-1], 1):
             updates = list_updates(self._record, self._task, number)
+            staleness = np.average(
+                [number - 1 - update.base_version for update in updates],
+                weights=[update.trunk_count * update.discount for update in updates],
+            )
+            self._recent_staleness = max(staleness, 0.9 * self._recent_staleness)
             yield {
                 name: self._compute_tensor(name, tensor, updates)
                 for name, tensor in previous.tensors.items()
@@ -121,6 +127,7 @@ class TaskReference:
         learning_rate = 1.0
         if optimizer.get("name") == "fedavgm":
             delta = first = 0.9 * first + delta
+            learning_rate = 1 / (1 + 9 * self._recent_staleness)
         elif optimizer.get("name") == "fedadam":
             first, second = 0.9 * first + 0.1 * delta, 0.99 * second + 0.01 * delta**2
             learning_rate, delta = 0.01, first / (np.sqrt(second) + 1e-3)

@@ -15,12 +15,12 @@ from support.policies import write_policy
 from support.waiting import wait_until
 
 from differential.record import Json, RunRecord, TaskRecord, VersionRecord
-from differential.trainer import get_marker_path
+from differential.trainer import find_last_start, get_marker_path
 from differential.workload import BOX_NAMES, SCALAR_NAMES, SITES, create_generator, create_model
 from lomara.client import Client, TaskSpec
 from lomara.deployment.local import LocalCluster
 
-# An event follows the start of a round's training by up to this, to meet updates in transit.
+# An upload event follows the end of a round's training by up to this.
 MAX_EVENT_DELAY_SECONDS = 0.05
 
 Event = Callable[[LocalCluster, Client], None]
@@ -38,7 +38,9 @@ class Case:
     site_lags: dict[str, int] = field(default_factory=dict)  # The versions that a lease lasts.
     node_count: int = 3
     gateway_policies: dict[str, Json] = field(default_factory=dict)  # By site.
-    events: dict[int, Event] = field(default_factory=dict)  # By the first task's latest version.
+    # By base version: while every box trains it, and while the updates are in transit.
+    training_events: dict[int, Event] = field(default_factory=dict)
+    upload_events: dict[int, Event] = field(default_factory=dict)
 
     def create_spec(self, name: str) -> Json:
         spec = {
@@ -109,11 +111,18 @@ def _pace_training(case: Case, cluster: LocalCluster, client: Client, directory:
                 get_marker_path(directory, name, site, number - lag).touch()
         if number in case.site_lags.values():  # Later stale updates compete with the fresh ones.
             wait_until(lambda: client.list_pending_leases(case.task_names[0]).leases, interval=0.02)
+        if number in case.training_events:
+            _wait_for_training(directory, number)
+            case.training_events[number](cluster, client)
         for name, site in product(case.task_names, SITES.keys() - case.site_lags.keys()):
             get_marker_path(directory, name, site, number).touch()
-        if number in case.events:
+        if number in case.upload_events:
             time.sleep(generator.uniform(0, MAX_EVENT_DELAY_SECONDS))
-            case.events[number](cluster, client)
+            case.upload_events[number](cluster, client)
+
+
+def _wait_for_training(directory: Path, number: int) -> None:
+    wait_until(lambda: min(find_last_start(directory, box) for box in BOX_NAMES) >= number)
 
 
 def _wait_for_version(client: Client, task: str, number: int) -> None:

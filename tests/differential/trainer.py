@@ -12,10 +12,16 @@ def get_marker_path(directory: Path, task: str, site: str, version: int) -> Path
     return directory / f"{task}-{site}-{version}"
 
 
+def find_last_start(directory: Path, box: str) -> int:
+    """Return the latest version that the box has begun to train, or -1."""
+    return max((int(path.suffix[1:]) for path in directory.glob(f"{box}.*")), default=-1)
+
+
 def train(model: Model, context: TaskContext) -> TrainResult:
     box, version = context.data_options["box"], context.base_version
     site = box.partition("-")[0]
     directory = Path(context.data_options["marker_directory"])
+    (directory / f"{box}.{version}").touch()
     while not get_marker_path(directory, context.task, site, version).exists():
         time.sleep(0.01)
     key = (context.config["seed"], context.task, box)

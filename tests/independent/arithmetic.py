@@ -19,7 +19,15 @@ OPTIMIZER_DEFAULTS = {"name": "fedavg", "momentum": 0.9, "second_moment_decay": 
 class Optimizer:
     def __init__(self) -> None:
         self._name = ""
+        self._recent_staleness = 0.0
         self._moments: dict[str, tuple[np.ndarray | float, np.ndarray | float]] = {}
+
+    def start_round(self, spec: Json, entries: list[Json]) -> None:
+        options = OPTIMIZER_DEFAULTS | spec.get("optimizer", {})
+        total_weight = sum(entry["weight"] for entry in entries)
+        staleness = sum(entry["staleness"] * entry["weight"] / total_weight for entry in entries)
+        recent_staleness = max(staleness, options["momentum"] * self._recent_staleness)
+        self._recent_staleness = recent_staleness if options["name"] == "fedavgm" else 0.0
 
     def compute_step(self, spec: Json, tensor_name: str, delta: np.ndarray) -> np.ndarray:
         options = OPTIMIZER_DEFAULTS | spec.get("optimizer", {})
@@ -34,7 +42,8 @@ class Optimizer:
             second = decay * second + (1 - decay) * delta**2
             delta = first / (np.sqrt(second) + options.get("epsilon", 1e-3))
         self._moments[tensor_name] = (first, second)
-        return options.get("learning_rate", 0.01 if name == "fedadam" else 1.0) * delta
+        default_rate = 1 / (1 + self._recent_staleness * momentum / (1 - momentum))
+        return options.get("learning_rate", 0.01 if name == "fedadam" else default_rate) * delta
 
 
 def _sum_updates(record: Record, task: str, number: int) -> tuple[Tensors, int, list[str]]:
@@ -87,6 +96,7 @@ def check_tensors(record: Record) -> Iterator[str]:
             base, tensors = load(versions[number - 1].model), load(version.model)
             totals, divisor, errors = _sum_updates(record, task, number)
             yield from errors
+            optimizer.start_round(spec, version.manifest["updates"])
             if tensors.keys() != base.keys():
                 yield f"version {number} of {task} has the tensors {sorted(tensors)}"
                 continue

@@ -3,7 +3,10 @@
 from collections import defaultdict
 
 from lomara.aggregation import Term, accumulate_terms, aggregate_round, get_sum_layout
+from lomara.core.learning_rates import compute_recent_staleness, set_default_learning_rate
+from lomara.core.state import ManifestEntry
 from lomara.protocol.statistics import StatisticsPlan
+from lomara.protocol.tasks import OptimizerSpec
 from lomara.protocol.tensors import allocate_buffer, encode_update, parse_layout, view_tensors
 
 
@@ -13,18 +16,24 @@ class StaleRounds:
         self.state = None
         self._state_members = ()
         self._max_staleness = max_staleness
+        self._recent_staleness = 0.0
 
     def get_base(self, staleness):
         return view_tensors(self.models[-1 - staleness])
 
-    def publish(self, updates, members=(), **options):
+    def publish(self, updates, members=(), optimizer=None, **options):
         """Aggregate (trained tensors, sample count, staleness) triples; return the tensors."""
         model, latest_version = self.models[-1], len(self.models) - 1
-        terms, base_weights = [], defaultdict(float)
+        terms, entries, base_weights = [], [], defaultdict(float)
         for trained, sample_count, staleness in updates:
             weight, base_version = sample_count / (1 + staleness) ** 0.5, latest_version - staleness
             terms.append(Term(encode_update(self.models[base_version], trained).data, weight))
+            entries.append(ManifestEntry("box:1", sample_count, staleness, weight))
             base_weights[base_version] += weight
+        optimizer = optimizer or OptimizerSpec()
+        self._recent_staleness = compute_recent_staleness(
+            optimizer, self._recent_staleness, entries
+        )
         layout = parse_layout(model)
         total = allocate_buffer(get_sum_layout(layout).size)
         accumulate_terms(total, layout, terms)
@@ -34,7 +43,8 @@ class StaleRounds:
             model,
             total,
             sum(sample_count for _, sample_count, _ in updates),
-            optimizer_state=self.state,
+            set_default_learning_rate(optimizer, self._recent_staleness),
+            self.state,
             members=members,
             optimizer_members=self._state_members,
             statistics=plan,

@@ -233,6 +233,7 @@ def _create_child(state: ClusterState, parent: Job, group: list[str]) -> Job:
     child.optimizer_members = parent.optimizer_members
     child.stored_base_versions = parent.stored_base_versions
     child.may_have_statistics = parent.may_have_statistics
+    child.recent_staleness = parent.recent_staleness
     retain_blob(state, child.optimizer_state_id)
     if is_waiting_for_members(parent):
         child.measure_affinity = True

@@ -9,6 +9,7 @@ from lomara.core.context import Context
 from lomara.core.demand import can_publish, get_open_limit, get_open_version, refresh_demand
 from lomara.core.empty_updates import review_refused_boxes
 from lomara.core.held_updates import is_minimum_uploaded
+from lomara.core.learning_rates import compute_recent_staleness
 from lomara.core.leases import (
     get_base_version,
     get_job_leases,
@@ -74,6 +75,9 @@ def advance_round(context: Context, job: Job) -> None:
 
 def seal_round(context: Context, job: Job) -> None:
     job.sealed_round, job.open_round = job.open_round, create_round(context.state)
+    job.recent_staleness = compute_recent_staleness(
+        job.spec.optimizer, job.recent_staleness, job.sealed_round.entries
+    )
     revoke_unusable_leases(context, job)
     refresh_demand(context, job, changed=True)
 

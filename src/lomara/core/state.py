@@ -222,6 +222,7 @@ class Job(Struct):
     optimizer_members: list[Member] = []
     stored_base_versions: tuple[int, ...] = ()  # Their statistics are in the optimizer state.
     may_have_statistics: bool = True  # False once an aggregation has found none in the model.
+    recent_staleness: float = 0.0  # As of the last seal, for fedavgm's default learning rate.
     measure_affinity: bool = False  # True until the family's split is decided.
     summaries: list[RoundSummary] = []
     abort_count: int = 0

@@ -6,6 +6,7 @@ from collections.abc import Collection, Set
 from dataclasses import dataclass, field
 
 from lomara.core.blobs import get_blob
+from lomara.core.learning_rates import set_default_learning_rate
 from lomara.core.members import create_head_rules, get_optimizer
 from lomara.core.privacy import compute_noise_deviation
 from lomara.core.state import ClusterState, Job, Round, Worker
@@ -294,7 +295,7 @@ class AggregationDispatcher:
         return AggregateRound(
             inputs=self._create_inputs(job, sealed),
             total_weight=sealed.total_weight,
-            optimizer=optimizer,
+            optimizer=set_default_learning_rate(optimizer, job.recent_staleness),
             optimizer_state=get_blob(self._state, state_id) if state_id else None,
             optimizer_members=job.optimizer_members,
             manifest=first_manifest,
