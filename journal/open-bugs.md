@@ -11,7 +11,6 @@ and "Proof" that the journal shows two cases that no rule can tell apart, or a b
 | K3 | Slow boxes cost the share | `scheduling/test_known_misses.py::test_workload_keeps_the_share` | Yes |
 | K4 | Boxes without suspension cost the share | `scheduling/test_known_misses.py::test_workload_keeps_the_share` | Yes |
 | K5 | An honest update is discounted | `core/test_outliers.py::test_honest_pair_beyond_the_default_limits_keeps_its_weight` | Proof |
-| K6 | Positional statistics are misread | `protocol/test_normalization.py::test_layer_norm_zero_vector_and_rms_norm_have_no_statistics`, `test_statistics_without_scale_are_found_before_a_prelu` | Proof |
 | K7 | A false sample count dominates | `core/test_outliers.py::test_sample_count_that_is_always_false_is_an_outlier` | Proof |
 | K13 | A saturated leader costs the share, on 68 machines | None | No |
 | K15 | Short leases at `max_leases` miss the share | `scheduling/test_known_misses.py::test_workload_keeps_the_share` | Proof |

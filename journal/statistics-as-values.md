@@ -75,3 +75,22 @@ batch's own, the accuracy is only 0.02 to 0.05 higher. The weights follow a dela
 | `fedavgm`, `learning_rate = 1` | 1 | 0.10–0.21 |
 | `fedavgm`, `learning_rate = 0.1`; `0.03` | 2 | 0.96–0.97; 0.95–0.96 |
 | `fedavgm`, momentum over `1 + s` | 1; 2 | 0.71–0.82; 0.58–0.69 |
+
+The discount stays, because programs and checkers rely on it and `fedavg` is stable at the default `max_staleness`. The
+manual states the limits beyond it.
+
+## The default rate of `fedavgm`
+
+It failed under default settings, so its default rate now follows the staleness. Accuracy over 2 seeds, where `S` is the round's
+mean staleness. The last column is the error, from 1, after 600 rounds of a scalar trainer that converges in each lease.
+
+| Default rate | Constant 2 | Constant 10 | Each update 0 to 2 | Each round 0 or 2 | Scalar, each round 0 or 2 |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 0.11 | 0.08–0.11 | 0.23–0.33 | 0.53–0.67 | 1e44 |
+| `1 - 0.9 *` the stale fraction | 0.96–0.97 | 0.78–0.91 | 0.74–0.97 | 0.96–0.98 | |
+| `1 / (1 + 9 S)`, on the delta before the momentum | 0.95 | 0.81–0.86 | 0.96–0.97 | 0.95–0.97 | 1e16 |
+| `1 / (1 + 9 S)` | 0.96 | 0.93–0.95 | 0.95–0.96 | 0.96–0.97 | 6e14 |
+| **The same, with `S` at least 0.9 of the previous one** | 0.96 | 0.93–0.95 | 0.96 | 0.96 | 1e-8 |
+
+The network alone would have chosen a rate without memory. Only the scalar trainer showed that a fresh round then applies the
+stale rounds' momentum at full size.
