@@ -8,7 +8,7 @@ from support.limits import INITIAL_LIMIT, SAMPLE_COUNT, LimitScenario
 from lomara.core import commands
 from lomara.core.jobs import split_job
 from lomara.core.limits import MAX_REJECTION_COUNT
-from lomara.core.norm_sample import MAX_SAMPLE_SIZE
+from lomara.core.norm_sample import MAX_FAILURE_COUNT, MAX_SAMPLE_SIZE
 from lomara.leadership.formats import decode_snapshot, encode_snapshot
 from lomara.protocol.api import DominantBox
 
@@ -126,13 +126,38 @@ def test_converged_boxes_admit_an_ordinary_step_and_no_divergence(converged_norm
 
 
 @pytest.mark.parametrize(("error_type", "expected"), [("no_samples", True), ("ValueError", False)])
-def test_majority_omits_boxes_without_samples_but_not_those_that_fail(error_type, expected):
+def test_majority_omits_boxes_without_samples_but_failures_leave_no_box_alone(error_type, expected):
     scenario = LimitScenario(3)
-    for box in (1, 2):
+    for box in (1, 2) * MAX_FAILURE_COUNT:
         scenario.grant_lease(box)
         scenario.fail_lease(box, error_type)
 
     assert [scenario.upload_update(0, 1e6) for _ in range(2)] == [False, expected]
+
+
+@pytest.mark.parametrize("is_expired", [False, True])
+def test_boxes_that_always_fail_neither_stall_the_first_round_nor_keep_the_first_limit(is_expired):
+    scenario = LimitScenario(6)
+    assert scenario.upload_round([500] * 3) == [0, 1, 2]
+
+    for box in (3, 4, 5) * MAX_FAILURE_COUNT:
+        lease_id = scenario.grant_lease(box).leases[0].lease
+        if is_expired:
+            scenario.apply(commands.ExpireLeases([lease_id]))
+        scenario.fail_lease(box)
+
+    sizes = ([500] * 3, [0.01] * 3, [0.01, 0.01, 9])
+    assert list(map(scenario.run_round, sizes)) == [[], [], [2]]
+
+
+def test_failing_boxes_keep_their_norms_until_a_version_is_published_without_them():
+    scenario = LimitScenario(5)
+    scenario.run_round([1] * 5)
+    for box in (2, 3, 4) * MAX_FAILURE_COUNT:
+        scenario.grant_lease(box)
+        scenario.fail_lease(box)
+
+    assert scenario.upload_round([1e9] * 2) == [0, 1]
 
 
 @pytest.mark.parametrize(("round_count", "expected"), [(0, [0, 1]), (2, [0, 1]), (3, [])])

@@ -96,7 +96,7 @@ async def test_old_disk_counts_nothing_twice_and_an_empty_one_gives_a_rejection(
     await second.upload(3)
     await wait_in_thread(lambda: gateway.count_held_updates() == 2)
     shutil.copytree(held_directory, tmp_path / "image")
-    await lost.upload(20)
+    await lost.upload(9)
     await wait_in_thread(lambda: gateway.count_held_updates() == 3)
     await wait_in_thread(lambda: client.get_status().lease_count == 1)
 

@@ -271,6 +271,7 @@ class Box:
         else:  # Hospitals differ this much, and the default bounds must change none of it.
             lease.sample_count = round(10 ** random.Random(self.name).uniform(1.3, 6))
             lease.is_faulty = self.name == FAULTY_BOX and self._random.random() < 0.5
+            lease.is_valid = lease.is_valid and not lease.is_faulty
             update.scale = FAULTY_SCALE if lease.is_faulty else self._random.uniform(0.5, 3)
 
     async def _deliver_update(self, lease: Lease, behaviour: str) -> None:

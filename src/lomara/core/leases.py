@@ -15,7 +15,7 @@ from lomara.core.error_counts import record_error
 from lomara.core.evaluation_means import can_be_leased
 from lomara.core.evaluation_retries import record_missing_result
 from lomara.core.evaluation_state import VersionKey
-from lomara.core.limits import record_empty_box, record_training_grant
+from lomara.core.limits import record_empty_box, record_failed_lease, record_training_grant
 from lomara.core.observer import StopReason
 from lomara.core.receipts import get_recorded_answer, record_answer
 from lomara.core.retention import get_version
@@ -215,6 +215,9 @@ def stop_lease(
         record_stop(context.state, lease, reason, time)
         _add_running_count(context.state, lease, -1)
         context.observer.on_lease_stopped(lease, reason, time, release)
+        if lease.train and lease.decision == "open" and reason in ("failed", "refused", "expired"):
+            for job in get_lease_jobs(context.state, lease):
+                record_failed_lease(context, job, lease.box)
 
 
 def _abandon_evaluation(context: Context, lease: Lease, error_type: str | None) -> None:

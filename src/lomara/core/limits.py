@@ -10,7 +10,13 @@ from lomara.core.norm_sample import MAX_SAMPLE_SIZE, MIN_SAMPLE_SIZE, BoxNorm
 from lomara.core.state import ClusterState, Job, Lease, NormRejection, Round
 from lomara.protocol.api import DominantBox
 from lomara.protocol.eligibility import is_job_offered
-from lomara.protocol.limits import DEFAULT_MAX_NORM_RATIO, MAX_UPDATE_NORM, NormExcess, UpdateLimits
+from lomara.protocol.limits import (
+    DEFAULT_MAX_NORM_RATIO,
+    MAX_UPDATE_NORM,
+    NormExcess,
+    UpdateLimits,
+    compute_sample_allowance,
+)
 from lomara.protocol.link import SumStored
 from lomara.protocol.tasks import TaskSpec
 from lomara.protocol.values import parse_lease_id
@@ -83,6 +89,13 @@ def record_empty_box(context: Context, job: Job, box_name: str) -> None:
         review_limits(context, job)
 
 
+def record_failed_lease(context: Context, job: Job, box_name: str) -> None:
+    """The lease failed, expired, was refused, or gave an invalid update without a norm."""
+    if item := job.norms.boxes.get(box_name):
+        item.failure_count += 1
+        review_limits(context, job)
+
+
 def record_excess(
     context: Context, job: Job, box_name: str, excess: NormExcess, comparable_leases: Sequence[str]
 ) -> None:
@@ -93,7 +106,9 @@ def record_excess(
         del job.norm_rejections[next(iter(job.norm_rejections))]
     # A norm that its site withholds is at least the limit that it exceeded.
     _record_norm(state, job, box_name, excess.norm or excess.limit, excess.sample_count)
-    comparable_norm = COMPARABLE_NORM_FACTOR * excess.limit / job.spec.max_norm_ratio
+    median_count = job.norms.median_sample_count or excess.sample_count
+    ratio = job.spec.max_norm_ratio * compute_sample_allowance(excess.sample_count, median_count)
+    comparable_norm = COMPARABLE_NORM_FACTOR * excess.limit / ratio
     for lease_id in comparable_leases:
         name = parse_lease_id(lease_id)[0]
         if job.leases.get(name) == lease_id and (item := job.norms.boxes.get(name)):
@@ -145,6 +160,8 @@ def forget_old_norms(context: Context, job: Job) -> None:
     for box_name, item in job.norms.boxes.items():
         if box_name in job.leases:
             item.version = latest_version
+        if item.is_failing:
+            item.norm, item.sample_count = 0.0, None
     job.norms.remove_old_boxes(latest_version - 1, has_left)
     job.norms.restore_size(job.leases, latest_version)
     job.norm_rejections = {

@@ -15,6 +15,8 @@ from lomara.protocol.values import Record
 MAX_SAMPLE_SIZE = 256
 # A majority is one of at least this many boxes, if that many can run the job.
 MIN_SAMPLE_SIZE = 31
+# After this many failed leases in a row, no majority waits for a box's norm.
+MAX_FAILURE_COUNT = 3
 _SHRINK_FACTOR = 0.875
 
 
@@ -24,6 +26,11 @@ class BoxNorm(Record):
     version: int  # The job's latest version at the box's last grant or report.
     norm: float = 0.0  # 0: none yet. An update that changes nothing is no evidence of a scale.
     sample_count: int | None = None  # None: not reported yet.
+    failure_count: int = 0  # Of its leases since then.
+
+    @property
+    def is_failing(self) -> bool:
+        return self.failure_count >= MAX_FAILURE_COUNT
 
 
 class NormSample(Struct):
@@ -50,7 +57,7 @@ class NormSample(Struct):
     def update_medians(self, initial_norm: float, min_updates: int, min_size: int) -> None:
         """Move median_norm as far as more than half of the boxes agree, and no further.
 
-        A box without a norm agrees with the current value, and one without samples is not counted.
+        A box without a norm agrees with the current value, unless it has no samples or is failing.
         Eligible boxes without a lease fill the sample up to min_size.
         """
         items = self.boxes.values()
@@ -58,6 +65,12 @@ class NormSample(Struct):
         sample_counts = list(filter(None, reported_counts))
         empty_count = len(reported_counts) - len(sample_counts)
         box_count = max(len(items), min(self.eligible_box_count, min_size)) - empty_count
+        if len(reported_counts) < len(items):
+            failing_count = sum(
+                [x.is_failing for x in items if x.failure_count and x.sample_count is None]
+            )
+            # The failures of others never make a majority of one box.
+            box_count = max(box_count - failing_count, min(box_count, 2))
         majority_count = max(box_count, min(min_updates, MIN_SAMPLE_SIZE)) // 2 + 1
         if len(sample_counts) < majority_count:
             return

@@ -15,7 +15,7 @@ from lomara.core.leases import (
     get_lease_tasks,
     revoke_lease,
 )
-from lomara.core.limits import record_accepted_norms, record_excess
+from lomara.core.limits import record_accepted_norms, record_excess, record_failed_lease
 from lomara.core.members import STALENESS_EXPONENT, record_empty_members
 from lomara.core.metrics import (
     add_scalars,
@@ -236,6 +236,8 @@ def reject_update(context: Context, report: UpdateRejected) -> None:
             job.invalid_boxes.add(lease.box)
         if report.excess and not is_private:
             record_excess(context, job, lease.box, report.excess, report.comparable_leases)
+        else:
+            record_failed_lease(context, job, lease.box)
 
 
 def resolve_update(context: Context, worker_name: str, lease_id: str) -> None:

@@ -61,19 +61,22 @@ def _describe_evaluation_stall(
     return ""
 
 
-def _describe_needed_rejections(job: Job, required_count: int, eligible_box_count: int) -> str:
+def _describe_needed_rejections(job: Job, required_count: int, share: ShareStatus) -> str:
     """Return an empty string unless the open round needs a box that exceeds the limit on norms."""
     names = [
         name
         for name, rejection in job.norm_rejections.items()
         if not rejection.is_admitted and name not in job.open_round.boxes
     ]
-    if eligible_box_count - len(names) >= required_count:
+    # These include the rejected boxes beyond the size of norm_rejections.
+    failing_count = share.unavailable_box_counts.get(FAILING.code, 0)
+    if not names or share.eligible_box_count - max(len(names), failing_count) >= required_count:
         return ""
     excess = job.norm_rejections[names[-1]].excess
+    others = f" and {len(names) - 1} others" if len(names) > 1 else ""
     return (
-        f"a version needs {required_count} of the {eligible_box_count} boxes that can run it, and "
-        f"the updates of {len(names)} were rejected, such as that of box {names[-1]}: "
+        f"the round has {job.open_round.box_count} of the {required_count} boxes that it needs, "
+        f"and rejected box {names[-1]}{others}: "
         f"{describe_excess(excess.norm, excess.limit, excess.key)}"
     )
 
@@ -110,7 +113,7 @@ def describe_stall(
     if share.eligible_box_count < required_count:
         supply = f"{share.eligible_box_count} can run it"
         return _add_causes(f"a version needs {required_count} boxes, and {supply}", share)
-    if cause := _describe_needed_rejections(job, required_count, share.eligible_box_count):
+    if cause := _describe_needed_rejections(job, required_count, share):
         return cause
     if share.failure_streak:
         return _describe_failures(share)
