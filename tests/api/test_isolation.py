@@ -48,6 +48,22 @@ async def run_checks(monkeypatch, watcher, check_count=CHECK_COUNT, start_check=
 
 
 @pytest.mark.parametrize(
+    ("zones", "unlinked_nodes", "expected_count"),
+    [("xxyx", "c", 3), ("xxyx", "d", 0), ("xxyx", "", 0), ("xyzz", "cd", 0)],
+)
+async def test_leader_resigns_if_only_a_follower_reaches_a_second_zone(
+    monkeypatch, zones, unlinked_nodes, expected_count
+):
+    driver = create_driver("a", "b")
+    driver.controller.state.zones = dict(zip("abcd", zones, strict=True))
+    list_unlinked_nodes = mock.AsyncMock(return_value=[(), tuple(unlinked_nodes)])
+
+    await run_checks(monkeypatch, isolation.resign_when_isolated(driver, list_unlinked_nodes))
+
+    assert driver.resign.call_count == expected_count
+
+
+@pytest.mark.parametrize(
     ("holders", "unlinked_nodes", "expected_count"),
     [
         ("cd", "cd", 3),  # After 5, 15 and 35 checks.
