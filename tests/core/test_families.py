@@ -10,6 +10,7 @@ from lomara.core import commands
 from lomara.core.changes import plan_change
 from lomara.core.state import RoundSummary
 from lomara.leadership.controller import Controller
+from lomara.protocol import link
 from lomara.protocol.errors import LomaraError
 
 
@@ -159,21 +160,67 @@ def test_member_that_resumes_after_its_family_has_started_trains_apart():
     assert scenario.get_job("x").demand == "train"
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="one receipt holds for every task of its lease"
-)
 @pytest.mark.parametrize("patch", [{"max_versions": 2}, {"max_staleness": 0}])
 def test_limit_of_one_group_revokes_no_lease_of_the_other(patch):
     scenario, lease = create_shared_lease()
     change_task(scenario, "x", **patch)
     scenario.upload(scenario.grant("b", "x"))
-    scenario.publish("x")
+    scenario.advance(70)
+    assert scenario.get_job("x").sealed_round is None
 
     assert scenario.upload(lease.id).acknowledged == [lease.id]
-    assert scenario.publish("y") == [lease.id]
+    assert scenario.get_job("x").sealed_round.due_time == scenario.state.time
+    assert [scenario.publish(name) for name in "xy"] == [["b:1", lease.id], [lease.id]]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="7.22")
+def test_faster_group_waits_only_in_the_last_round_that_accepts_a_shared_lease():
+    scenario, lease = create_shared_lease(x={"max_staleness": 1}, y={"max_staleness": 1})
+    scenario.upload(scenario.grant("b", "x"))
+    scenario.publish("x")
+    scenario.upload(scenario.grant("b", "x"))
+    scenario.advance(60)
+
+    assert scenario.upload(lease.id).acknowledged == [lease.id]
+    assert [scenario.publish(name) for name in "xy"] == [["b:2", lease.id], [lease.id]]
+
+
+def test_round_waits_for_a_shared_lease_before_a_pending_limit():
+    scenario, lease = create_shared_lease()
+    change_task(scenario, "x", from_version=3, max_staleness=0)
+    scenario.upload(scenario.grant("b", "x"))
+    scenario.advance(60)
+
+    assert scenario.upload(lease.id).acknowledged == [lease.id]
+
+
+@pytest.mark.parametrize("has_expired", [False, True])
+def test_round_stops_waiting_for_a_shared_lease_that_expires_or_vanishes(has_expired):
+    scenario, lease = create_shared_lease(x={"max_staleness": 0}, y={})
+    scenario.upload(scenario.grant("b", "x"))
+    scenario.advance(60)
+    assert scenario.get_job("x").sealed_round is None
+
+    if has_expired:
+        scenario.apply(commands.ExpireLeases([lease.id]))
+    else:
+        scenario.report(link.BoxLeft("a", scenario.state.boxes["a"].connection, 0.0))
+
+    assert scenario.publish("x") == ["b:1"]
+
+
+@pytest.mark.parametrize(("key", "value"), [("max_versions", 2), ("max_staleness", 0)])
+def test_limit_that_a_shared_lease_already_exceeds_is_refused(key, value):
+    scenario, lease = create_shared_lease()
+    scenario.upload(scenario.grant("b", "x"))
+    scenario.publish("x")
+
+    with pytest.raises(LomaraError, match=f"shares with another group.*use {key}={value + 1}"):
+        change_task(scenario, "x", **{key: value})
+    change_task(scenario, "x", **{key: value + 1})
+
+    assert lease.running
+
+
 def test_joining_member_revokes_no_lease_of_a_paused_one():
     scenario = create_family("xyz")
     lease = scenario.grant("a", "x")

@@ -149,6 +149,8 @@ def test_merged_lease_gets_no_receipt_after_one_of_its_tasks_has_ended(scenario)
     scenario.publish("x")
     lease = scenario.grant("a", "x")
     scenario.apply(commands.SplitJob([["x"], ["y"]]))
+    # The change is refused while the lease's box is online.
+    scenario.report(link.BoxLeft("a", scenario.state.boxes["a"].connection, 0.0))
     change_task(scenario, "x", max_versions=1)
 
     assert scenario.upload(lease).rejected

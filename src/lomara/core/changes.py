@@ -37,6 +37,7 @@ from lomara.core.members import count_member_boxes
 from lomara.core.ranking import record_ranking
 from lomara.core.retention import apply_retention
 from lomara.core.rounds import advance_round, revoke_unusable_leases
+from lomara.core.shared_leases import iterate_shared_leases
 from lomara.core.state import ClusterState, Job, Task
 from lomara.protocol.api import TaskChange
 from lomara.protocol.errors import LomaraError
@@ -92,6 +93,7 @@ def plan_change(
         ):
             earlier_count += sum(x.staleness > max_staleness for x in job.open_round.entries)
         unpublished_count = _check_last_version(state, job, specs[name])
+        _check_shared_leases(state, job, specs[name])
     if earlier_count and from_version is not None:
         raise LomaraError(
             "conflict",
@@ -136,6 +138,23 @@ def _count_shared_leases(state: ClusterState, job: Job) -> int:
         and lease.decision == "open"
         and get_base_version(lease) == get_latest_version(state, job)
     )
+
+
+def _check_shared_leases(state: ClusterState, job: Job, spec: TaskSpec) -> None:
+    """Refuse limits that the open round already exceeds for a lease that another group awaits."""
+    if (lease := next(iterate_shared_leases(state, job), None)) is None:
+        return
+    number = get_open_version(state, job)
+    for key, value, min_value in (
+        ("max_versions", spec.max_versions, number),
+        ("max_staleness", spec.max_staleness, number - 1 - get_base_version(lease)),
+    ):
+        if value is not None and value < min_value:
+            raise LomaraError(
+                "conflict",
+                f"{key}={value} would end leases that task {spec.name!r} shares with another group "
+                f"of its split; use {key}={min_value}, or repeat the change once they have ended",
+            )
 
 
 def _check_last_version(state: ClusterState, job: Job, spec: TaskSpec) -> int:

@@ -31,12 +31,18 @@ def get_open_limit(
 
     An update that the round has acknowledged cannot be taken back when that change applies.
     """
+    return get_version_limit(state, job, key, get_open_version(state, job))
+
+
+def get_version_limit(
+    state: ClusterState, job: Job, key: Literal["max_versions", "max_staleness"], number: int
+) -> float:
+    """Return the limit on the round of version `number`, which a pending change may lower."""
     limits = [getattr(job.spec, key)]
-    if job.sealed_round is not None:
-        open_version = get_open_version(state, job)
+    if number > get_latest_version(state, job) + 1:
         for name in job.tasks:
             for change in reversed(state.tasks[name].pending_changes):
-                if change.from_version <= open_version and key in change.changes:
+                if change.from_version <= number and key in change.changes:
                     value = change.changes[key]
                     limits.append(_DEFAULTS[key] if value is None else value)
                     break

@@ -5,6 +5,7 @@ from collections.abc import Container
 from msgspec.structs import replace
 
 from lomara.core.demand import is_waiting_for_members
+from lomara.core.shared_leases import iterate_shared_leases
 from lomara.core.state import ClusterState, Family, Job, Task
 from lomara.protocol.api import TaskChange
 from lomara.protocol.errors import LomaraError
@@ -119,7 +120,10 @@ def _is_unstarted(state: ClusterState, task: Task) -> bool:
 
 
 def _is_joinable(state: ClusterState, task: Task) -> bool:
-    return task.status == "running" and _is_unstarted(state, task)
+    """A join revokes the job's leases, so it is refused while another group awaits one of them."""
+    if task.status != "running" or not _is_unstarted(state, task):
+        return False
+    return next(iterate_shared_leases(state, state.jobs[task.job]), None) is None
 
 
 def find_rejoinable_job(state: ClusterState, task: Task) -> Job | None:

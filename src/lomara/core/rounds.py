@@ -17,6 +17,7 @@ from lomara.core.leases import (
     revoke_lease,
 )
 from lomara.core.members import find_member_below_minimum
+from lomara.core.shared_leases import must_await_shared_lease
 from lomara.core.state import ClusterState, Job, Lease, Round, Sum
 from lomara.protocol.link import SumsCompacted
 
@@ -57,6 +58,10 @@ def advance_round(context: Context, job: Job) -> None:
     ):
         if is_abort_due(state, job) and not is_minimum_uploaded(state, job):
             _abort_round(context, job)
+        return
+    if must_await_shared_lease(state, job):
+        # As without its minimum, the round is due no earlier than the end of the wait.
+        current.minimum_time = current.due_time = None
         return
     if current.minimum_time is None:
         current.minimum_time = state.time
