@@ -88,7 +88,6 @@ def test_suspended_time_is_excluded(scenario, outcome, is_resumed, expected):
     assert get_usage(scenario.state) == {("2026-12", "site"): expected}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="7.175")
 def test_lease_that_trains_through_a_loss_of_the_quorum_is_counted_in_full(scenario):
     scenario.submit()
     lease = scenario.grant("a")
@@ -100,6 +99,43 @@ def test_lease_that_trains_through_a_loss_of_the_quorum_is_counted_in_full(scena
     scenario.report(link.BoxSent(Release(lease, "uploaded", train_seconds=45.0)))
 
     assert get_usage(scenario.state) == {("2026-12", "site"): (45, 0, 100, 100)}
+
+
+@pytest.mark.parametrize(
+    ("is_listed", "train_seconds", "expected_seconds"),
+    [
+        (True, 0.0, 45),  # The site withholds timings.
+        (False, 12.0, 15),  # It ended early in the outage, or the new leader's clock is ahead.
+        (True, 15.0, 15),
+        (False, 20.0, 20),
+        (False, 1e6, 45),
+        (False, 0.0, 15),
+    ],
+)
+def test_outage_counts_as_far_as_both_the_box_and_the_wall_clock_show_it(
+    scenario, is_listed, train_seconds, expected_seconds
+):
+    scenario.submit()
+    lease = scenario.grant("a")
+    scenario.advance(10)
+    for seconds in (10, 20):
+        scenario.apply(commands.SetWallTime(scenario.state.wall_time + seconds))
+    if is_listed:
+        join_box(scenario, "a", running=[lease])
+    scenario.advance(5)
+    scenario.report(link.BoxSent(Release(lease, "uploaded", train_seconds=train_seconds)))
+
+    assert get_usage(scenario.state) == {("2026-12", "site"): (expected_seconds, 0, 100, 100)}
+
+
+def test_outage_counts_no_time_beyond_the_deadline(scenario):
+    scenario.submit()
+    lease = scenario.state.boxes["a"].leases[scenario.grant("a")]
+    scenario.apply(commands.SetWallTime(scenario.state.wall_time + 1e6))
+    join_box(scenario, "a", running=[lease.id])
+    scenario.report(link.BoxSent(Release(lease.id, "uploaded")))
+
+    assert get_usage(scenario.state)["2027-01", "site"][0] == lease.deadline - lease.start_time
 
 
 @pytest.mark.parametrize(("is_cancelled", "expected"), [(False, (0, 10)), (True, (10, 0))])

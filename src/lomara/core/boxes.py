@@ -97,6 +97,8 @@ def join_box(context: Context, worker: Worker, report: BoxJoined) -> None:
 
     resumed = []
     for lease in list(box.leases.values()):
+        if lease.outage and lease.id in hello.running:
+            lease.outage.outlasted_seconds = lease.outage.seconds
         if lease.id in hello.uploaded:
             if lease.holding:
                 # A restarted agent also lists the uploads that it did not complete.

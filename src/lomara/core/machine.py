@@ -25,6 +25,7 @@ from lomara.core import (
     slices,
     tasks,
     updates,
+    usage,
 )
 from lomara.core.context import Context
 from lomara.core.reservations import reserve_members
@@ -112,7 +113,7 @@ def apply_command(context: Context, command: commands.Command) -> None:
         case commands.EnrolBox():
             boxes.enrol_box(state, command)
         case commands.SetWallTime(wall_time):
-            state.wall_time_origin += wall_time - state.wall_time
+            usage.set_wall_time(state, wall_time)
         case commands.SetSiteRules(site, rules):
             sites.set_site_rules(context, site, rules)
         case commands.AddBundle():

@@ -38,6 +38,13 @@ JobDemand = Literal["train", "none"]  # Whether a job accepts a training lease n
 TaskKey = tuple[str, str]  # The name and the ID. A lease outlives its tasks, and a name is reused.
 
 
+class OutageTime(Record):
+    """The seconds for which cluster time stood still while a lease held its slots."""
+
+    seconds: float = 0.0  # By the leaders' wall clocks.
+    outlasted_seconds: float = 0.0  # The part after which its box listed it as running.
+
+
 class Lease(Record):
     """A lease exists until it has released its capacity and its update is decided."""
 
@@ -71,6 +78,7 @@ class Lease(Record):
     is_forfeited: bool = False  # That stop makes its time count as revoked.
     is_upload_unconfirmed: bool = False  # Only a Hello reported it, so usage lacks its bytes.
     serial: str = ""  # Of the certificate that it was granted to.
+    outage: OutageTime | None = None
 
     @property
     def is_interruptible(self) -> bool:

@@ -12,7 +12,7 @@ import numpy as np
 
 from lomara.core.observer import StopReason
 from lomara.core.site_state import Usage
-from lomara.core.state import ClusterState, Lease
+from lomara.core.state import ClusterState, Lease, OutageTime
 from lomara.core.task_records import list_lease_records
 from lomara.protocol.box import Release
 from lomara.protocol.tasks import TaskSpec
@@ -28,6 +28,36 @@ def get_month(wall_time: float) -> str:
 @lru_cache(maxsize=2)
 def _get_month_of_day(day: int) -> str:
     return str(np.datetime64(day, "D").astype("datetime64[M]"))
+
+
+def set_wall_time(state: ClusterState, wall_time: float) -> None:
+    """If wall_time is ahead, cluster time has stood still during an outage, or a clock is wrong."""
+    seconds = state.clock.to_cluster_seconds(wall_time - state.wall_time)
+    if seconds > 0 and state.wall_time_origin:
+        for lease in _list_active_leases(state):
+            lease.outage = lease.outage or OutageTime()
+            lease.outage.seconds += seconds
+    state.wall_time_origin += wall_time - state.wall_time
+
+
+def _list_active_leases(state: ClusterState) -> list[Lease]:
+    # A lease from before a split is in several jobs.
+    box_names = {key: box for job in state.jobs.values() for box, key in job.leases.items()}
+    leases = (state.boxes[box].leases[key] for key, box in box_names.items())
+    return [lease for lease in leases if lease.holding and not lease.suspended]
+
+
+def _get_outage_seconds(lease: Lease, release: Release) -> float:
+    """Return the part of the outages for which the box shows that it ran the lease.
+
+    The wall clocks and the deadline bound what a box can claim, and the box bounds a wrong clock.
+    """
+    if lease.outage is None:
+        return 0.0
+    seconds = lease.outage.outlasted_seconds
+    if box_seconds := release.download_seconds + release.train_seconds + release.upload_seconds:
+        seconds = min(lease.outage.seconds, box_seconds - lease.active_seconds)
+    return max(0.0, min(seconds, lease.deadline - lease.start_time - lease.active_seconds))
 
 
 def record_stop(state: ClusterState, lease: Lease, reason: StopReason, time: float) -> None:
@@ -49,7 +79,7 @@ def record_usage(state: ClusterState, lease: Lease, site: str, release: Release)
         return
     is_uploaded = release.outcome == "uploaded" or lease.decision == "acknowledged"
     is_downloaded = is_uploaded or release.outcome == "evaluated" or release.download_seconds > 0
-    slot_seconds = lease.slot_count * lease.active_seconds
+    slot_seconds = lease.slot_count * (lease.active_seconds + _get_outage_seconds(lease, release))
     upload_bytes = lease.upload_bytes if is_uploaded and not lease.is_upload_unconfirmed else 0
     download_bytes = state.blobs[lease.model_id].size if is_downloaded else 0
     _add_usage(state, lease, site, slot_seconds, upload_bytes, download_bytes)
