@@ -198,8 +198,11 @@ def test_task_with_a_lost_sum_says_so_and_can_be_deleted(scenario, lease_state):
     for node in ("node0", "node1"):
         sum_id = (job.sealed_round or job.open_round).sums[0].blob_id
         scenario.apply(commands.ReconcileCopies(node, [sum_id], []))
+    scenario.apply(commands.SetUnreadableBlobs([sum_id], []))
     stall = describe_stall(scenario.state, scenario.state.tasks["task"], None)
-    assert "every copy of 1 blobs" in stall
+    assert "acknowledged updates" in stall
+    assert "node0 or node1" in stall
+    assert "`lomara task recover task --accept-data-loss`" in stall
 
     apply_actions(scenario, "cancel")
     late_report = scenario.create_aggregation_report()

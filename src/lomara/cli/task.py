@@ -20,6 +20,7 @@ from lomara.cli.output import (
     print_table,
     print_warning,
 )
+from lomara.cli.task_recovery import recover_task
 from lomara.protocol.api import Outlook, SiteScalars, TaskDetail, VersionInfo
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.limits import describe_excess
@@ -290,6 +291,9 @@ def resume_task(
     """Lease a paused or cancelled task again."""
     create_client(profile).resume_task(task)
     print_result(as_json, {"task": task, "action": "resume"}, f"Resumed {task}.")
+
+
+app.command("recover")(recover_task)
 
 
 @app.command("cancel")

@@ -9,7 +9,7 @@ from lomara.core.limits import find_dominant_box, forget_old_norms
 from lomara.core.members import create_head_rules
 from lomara.core.retention import apply_retention
 from lomara.core.rounds import advance_round
-from lomara.core.state import ClusterState, Job, Round, RoundSummary, Version
+from lomara.core.state import ClusterState, Job, Round, RoundSummary, Task, Version
 from lomara.protocol.link import RoundAggregated
 
 MAX_SUMMARY_COUNT = 200
@@ -57,12 +57,10 @@ def publish_round(context: Context, report: RoundAggregated) -> None:
             site_metrics=sealed.site_metrics.get(name, {}),
             publish_wall_time=state.find_wall_time(),
         )
-        task.versions.append(version)
         task.dominant_box = find_dominant_box(state, sealed, name)
         for site, means in sealed.site_metrics.get(name, {}).items():
             means.version, task.site_metrics[site] = version.number, means
-        apply_retention(context, task)
-        finish_if_complete(state, task, job)
+        append_version(context, job, task, version)
 
     replaced_ids = [job.model_id, job.optimizer_state_id, *(item.blob_id for item in sealed.sums)]
     job.model_id, job.model_norm = add_blob(state, report.model), report.model_norm
@@ -75,7 +73,6 @@ def publish_round(context: Context, report: RoundAggregated) -> None:
         release_blob(context, blob_id)
     release_blob(context, job.trunk_id)
     job.sealed_round = job.trunk_id = None
-    job.contributors = set()
     job.empty_members = {name: x for name, x in job.empty_members.items() if name in state.boxes}
     if job.measure_affinity and len(job.tasks) > 1:
         _record_summary(state, job, sealed)
@@ -84,6 +81,14 @@ def publish_round(context: Context, report: RoundAggregated) -> None:
     apply_due_changes(context, job)
     refresh_demand(context, job, changed=True)
     advance_round(context, job)
+
+
+def append_version(context: Context, job: Job, task: Task, version: Version) -> None:
+    """Make `version` the latest of a member of `job`."""
+    task.versions.append(version)
+    job.contributors = set()
+    apply_retention(context, task)
+    finish_if_complete(context.state, task, job)
 
 
 def _record_summary(state: ClusterState, job: Job, sealed: Round) -> None:

@@ -13,17 +13,13 @@ from lomara.core.blobs import release_blob, retain_blob
 from lomara.core.changes import apply_due_changes
 from lomara.core.commands import SetUnreadableBlobs
 from lomara.core.context import Context
-from lomara.core.demand import (
-    finish_if_complete,
-    get_latest_version,
-    refresh_demand,
-    refresh_evaluations,
-)
+from lomara.core.demand import get_latest_version, refresh_demand, refresh_evaluations
 from lomara.core.empty_updates import readmit_refused_boxes
 from lomara.core.inputs import find_unreadable_inputs, list_pending_rounds
 from lomara.core.jobs import mark_replaced_trunks, split_job
 from lomara.core.leases import get_job_leases, revoke_lease
-from lomara.core.retention import apply_retention, get_version, list_versions, release_version
+from lomara.core.publication import append_version
+from lomara.core.retention import get_version, list_versions, release_version
 from lomara.core.rounds import advance_round, create_round
 from lomara.core.splits import record_split
 from lomara.core.state import ClusterState, Job, ManifestEntry, Round, Sum, Task, Version
@@ -265,6 +261,4 @@ def _roll_back_model(context: Context, job: Job, number: int) -> None:
             publish_wall_time=state.find_wall_time(),
             restored_from=number,
         )
-        task.versions.append(version)
-        apply_retention(context, task)
-        finish_if_complete(state, task, job)
+        append_version(context, job, task, version)

@@ -90,6 +90,8 @@ def _describe_wait(job: JobState, now: float, status: ShareStatus) -> str:
     subject = "it" if len(core.tasks) == 1 else "its merged group"
     if is_waiting_for_members(core):
         return describe_incomplete_family(core)
+    if job.is_waiting:
+        return "it gets no lease while no live node can read a blob that it needs"
     if core.model_id is None:
         return "its model is being composed after a merge or a split"
     if job.failure_count >= FAILURE_STREAK:

@@ -246,6 +246,7 @@ class VersionInfo(Struct):
     publish_wall_time: float | None = None  # Null if release 0.1 published it.
     # The reports that the means omit because they are not finite, by "evaluation/loss" and so on.
     non_finite_counts: dict[str, int] = {}
+    restored_from: int | None = None  # The version whose model a recovery published again.
 
 
 class TaskSummary(Struct, kw_only=True):

@@ -1,9 +1,9 @@
 """Why a running task publishes no version, whatever share it holds."""
 
+from lomara.coordinator.api.recovery_operations import describe_unreadable_inputs
 from lomara.core.demand import get_latest_version, is_waiting_for_members
 from lomara.core.evaluation_retries import list_failing_boxes
 from lomara.core.members import count_member_boxes, count_reported_boxes, find_member_below_minimum
-from lomara.core.rounds import list_sum_ids
 from lomara.core.state import ClusterState, Job, Task
 from lomara.leadership.availability import FAILING
 from lomara.leadership.explanations import describe_incomplete_family
@@ -12,17 +12,6 @@ from lomara.protocol.limits import describe_excess
 
 # Real seconds after which a round's aggregation counts as stalled.
 MAX_AGGREGATION_SECONDS = 60.0
-
-
-def _count_lost_inputs(state: ClusterState, job: Job) -> int:
-    """Count the blobs without a copy that the job's next versions need."""
-    blob_ids = {job.model_id, job.optimizer_state_id, *list_sum_ids(job.open_round)}
-    if job.sealed_round is not None:
-        blob_ids.update(list_sum_ids(job.sealed_round))
-    if job.model_id is None:
-        blob_ids.update(state.tasks[name].versions[-1].model_id for name in job.tasks)
-        blob_ids.add(job.trunk_id)
-    return sum(not state.blobs[blob_id].copies for blob_id in blob_ids if blob_id)
 
 
 def _describe_overdue_work(
@@ -87,11 +76,8 @@ def describe_stall(
     """Return an empty string for a task that makes progress, or is not meant to."""
     job = state.jobs[task.job]
     spec, current, sealed = job.spec, job.open_round, job.sealed_round
-    if task.status != "finished" and (lost_count := _count_lost_inputs(state, job)):
-        return (
-            f"every copy of {lost_count} blobs that its next versions need is lost; "
-            "bring back a disk that has them, or cancel and delete the task"
-        )
+    if task.status != "finished" and (cause := describe_unreadable_inputs(state, task)):
+        return cause
     if sealed is not None:
         subject = f"version {get_latest_version(state, job) + 1}"
         return _describe_overdue_work(

@@ -32,6 +32,7 @@ def describe_version(task: Task, version: Version) -> api.VersionInfo:
         evaluation=compute_means(version.evaluation),
         evaluation_count=version.evaluation_count,
         pinned=version.is_pinned,
+        restored_from=version.restored_from,
         publish_wall_time=version.publish_wall_time,
         epsilon=task.info.privacy.get_epsilon(version.number) if task.info.privacy else None,
         non_finite_counts={
