@@ -32,8 +32,22 @@ The runs of one program were consecutive.
 So a round that needs its evaluating boxes takes about 80 ms longer: one more grant and release. With an `evaluate` that always
 raises, the 20 versions took 4.3 s and 9 failed leases. With one that hangs, and `round_seconds = 1`, they took 13.7 s.
 
+Five agents, three of them behind a gateway with two workers and `min_sum_size = 2`, ran 30 versions through three kills of the gateway
+and three of the leader. All 31 versions had five results and the exact loss.
+
+The simulated consortium, 12,000 boxes for 1,500 s, one run each:
+
+| `evaluation_box_count` of every task | Worst share | Useful share | Updates an hour | Complete versions of the first 1,200 s | CPU of the simulation |
+| --- | --- | --- | --- | --- | --- |
+| 0 | 0.967 | 0.953 | 50,683 | | 86 s |
+| 100 | 0.967 | 0.949 | 50,523 | 96 of 96 | 145 s |
+
+In a profile with 1,200 boxes, refreshing the panels took half of the reviews' time.
+
 ## What failed
 
+- "A box trains first until it has trained again" passed every test with three boxes, and completed 31 of the consortium's 96 versions:
+  a box there trains a given task only rarely. The budget now refills with time.
 - Dropping the newest version from a full backlog evaluated versions 0 to 8 and 60 of a fast task's 60, which is useless for
   choosing the best. The backlog is now thinned where it is densest.
 - Closing a version once no member lacked it lost the backlog while a site was paused, since the panel was then empty. It also

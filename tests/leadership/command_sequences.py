@@ -43,6 +43,8 @@ SUBMITTED_VALUES = {
     "min_work_fraction": [1.0, 0.3],
     "evaluation_box_count": [0, 0, 1, 2],
     "max_update_norm": [None, 100.0],
+    "max_norm_ratio": [10.0, 1000.0],
+    "tensor_order": [None, None, None, ["weight"]],
     "max_sample_count": [None, 50],
     "scalars": [[], ["recall"]],
     "config": CONFIGS,

@@ -152,7 +152,9 @@ class Fuzzer:
             merge_tenants=("north", "south"),
         )
         info = ModelInfo(self.choose(10**6, 100, 2 * 10**9), 25, 1.0, 80, "trunk")
-        self.request(commands.SubmitTask(spec, info, self.create_blob()))
+        self.request(
+            commands.SubmitTask(spec, info, self.create_blob(), f"{next(self.counter):032x}")
+        )
 
     def administer(self):
         task = self.random.choice(TASKS)

@@ -61,15 +61,18 @@ class CheckedSequence(CommandSequence):
             if lease.id not in self.expected_terms:
                 tasks = [self.state.tasks[name] for name in lease.tasks]
                 job = self.state.jobs[lease.job]
-                markers = [f"not_finite.{name}" for name in job.scalars]
+                spec, scalars = job.spec, job.scalars
+                if not lease.train:  # It has one task, also in a merged job.
+                    spec, scalars = tasks[0].spec, ("loss", "accuracy", *tasks[0].spec.scalars)
+                markers = [f"not_finite.{name}" for name in scalars]
                 self.expected_terms[lease.id] = {
                     "task_ids": tuple(task.id for task in tasks),
                     "configs": [task.spec.config for task in tasks],
-                    "tenants": list(dict.fromkeys(job.tenants)),
-                    "trainer": job.spec.trainer_id,
-                    "scalars": (*job.scalars, *markers),
-                    "train_seconds": job.spec.train_seconds,
-                    "min_updates": job.spec.min_updates,
+                    "tenants": list(dict.fromkeys(task.spec.tenant for task in tasks)),
+                    "trainer": spec.trainer_id,
+                    "scalars": (*scalars, *markers),
+                    "train_seconds": spec.train_seconds,
+                    "min_updates": spec.min_updates,
                 }
 
     def check_grants(self, order):

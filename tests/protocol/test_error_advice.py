@@ -26,3 +26,16 @@ def test_shape_error_names_the_key_only_without_a_declared_order(error_type, has
     advice = list_error_advice([error_type], SPEC, info)
 
     assert ("`tensor_order`" in advice.get(error_type, "")) is not has_declared_order
+
+
+@pytest.mark.parametrize(
+    ("error_type", "expected_text"),
+    [
+        ("evaluate.no_evaluation", "evaluation_box_count=0"),
+        ("evaluate.timeout", "round_seconds"),
+        ("evaluate.no_mean", "gateways"),
+    ],
+)
+def test_failed_evaluation_has_a_remedy(error_type, expected_text):
+    advice = list_error_advice([error_type], SPEC, ModelInfo(100, 25, 1.0))
+    assert expected_text in advice[error_type]

@@ -80,7 +80,9 @@ def _review_task(context: Context, job: Job, task: Task) -> int:
         box_names = review_means(context, task, version, _list_awaited_boxes(state, task, version))
         held = task.open_evaluations[number].held
         may_get_member = (
-            awaits_members and version.evaluation_count < task.spec.evaluation_box_count
+            awaits_members
+            and version.model_id is not None
+            and version.evaluation_count < task.spec.evaluation_box_count
         )
         if not (box_names or held or may_get_member or version is latest):
             closed_numbers.append(number)

@@ -27,6 +27,11 @@ def list_error_advice(
         TENSOR_NAMES_ERROR: "the trainer's tensor names are not the model's, often because of a "
         "prefix such as `module.` of DataParallel or `_orig_mod.` of torch.compile; submit and "
         "return the state_dict of the same unwrapped network",
+        "no_evaluation": "the trainer has no `evaluate`, or it returns no scalar that the task "
+        "and the site's policy allow; correct that, or set evaluation_box_count=0",
+        "timeout": "`evaluate` outlasted its lease; if it does not hang, raise round_seconds",
+        "no_mean": "a site's gateways did not deliver their mean of evaluations; they must "
+        "reach each other's bulk ports",
     }
     if info.has_declared_order is False and spec.tensor_order is None:
         text = f"if the trainer reads tensors by position, {order_remedy}"
