@@ -35,7 +35,9 @@ class SaturatedLeader:
         self.is_deposed = False
         clock = SimpleNamespace(**vars(time) | {"thread_time": self._get_cpu_seconds})
         monkeypatch.setattr(term_module, "time", clock)
-        cluster = SimpleNamespace(copy_count=1, coordinators=["node0", "node1", "node2"])
+        cluster = SimpleNamespace(
+            copy_count=1, node_zones={}, coordinators=["node0", "node1", "node2"]
+        )
         config = SimpleNamespace(name="node0", cluster=cluster)
         controller = controller_class(ClusterState(1))
         controller.served = self.served

@@ -78,7 +78,10 @@ class Cluster:
     def _start_node(self, machine):
         machine.is_up = True
         cluster = SimpleNamespace(
-            copy_count=self.copy_count, time_scale=1.0, coordinators=list(self.machines.values())
+            copy_count=self.copy_count,
+            time_scale=1.0,
+            node_zones={},
+            coordinators=list(self.machines.values()),
         )
         log = Log(self.store, machine, self.generator)
         self.drivers[machine.name] = Driver(
