@@ -1,17 +1,17 @@
 """Test accuracy of the digits example's CNN with BatchNorm, if every update has one staleness.
 
 It uses the production encoding and aggregation, without a cluster.
-Run: PYTHONPATH=tests:examples/pytorch_digits python benchmarks/stale_batchnorm.py
+Run: PYTHONPATH=tests python benchmarks/stale_batchnorm.py
 """
 
 import argparse
-import functools
 import itertools
+import runpy
+from pathlib import Path
 from types import SimpleNamespace
 
 import numpy as np
 import torch
-import trainer as digits
 from support.stale_rounds import StaleRounds
 
 from lomara.protocol.tasks import OptimizerSpec
@@ -21,8 +21,9 @@ from lomara.trainer import Model
 VERSION_COUNT = 60
 SCORED_VERSION_COUNT = 20
 CONFIG = {"learning_rate": 0.05, "epoch_count": 2}
+EXAMPLE_PATH = Path(__file__).parents[1] / "examples/pytorch_digits/trainer.py"
 
-digits.load_partition = functools.cache(digits.load_partition)
+digits = SimpleNamespace(**runpy.run_path(str(EXAMPLE_PATH)))
 
 
 def convert_state(state: dict[str, torch.Tensor]) -> dict[str, np.ndarray]:

@@ -108,7 +108,7 @@ def compare_evaluations(record: RunRecord, task: str) -> Iterator[str]:
 
 
 def compare_best_version(record: RunRecord, task: str) -> Iterator[str]:
-    """With evaluation, only the versions that the same boxes evaluated are comparable."""
+    """The means of two versions are comparable only if the same boxes reported them."""
     versions, best = record.tasks[task].versions, record.tasks[task].best_version
     if record.tasks[task].spec.get("evaluation_box_count"):
         evaluators = [find_evaluators(record, task, number) for number in range(len(versions))]
@@ -118,6 +118,9 @@ def compare_best_version(record: RunRecord, task: str) -> Iterator[str]:
             if boxes and boxes == evaluators[best]
         }
     else:
+        rounds = [list_updates(record, task, number) for number in range(1, len(versions))]
+        if len({tuple(update.box for update in updates) for updates in rounds}) > 1:
+            return
         losses = {x.info["number"]: x.info["metrics"]["loss"] for x in versions[1:]}
     if losses.get(best) != min(losses.values(), default=np.nan):
         yield f"the best version is {best}, for the losses {losses}"

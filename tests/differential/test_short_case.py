@@ -60,6 +60,8 @@ def lose_evaluation(record):
 def worsen_best_version(record):
     task = record.tasks["second"]
     task.spec["evaluation_box_count"] = 0
+    for version in task.versions[2:]:
+        version.manifest = task.versions[1].manifest
     task.best_version = max(task.versions[1:], key=lambda x: x.info["metrics"]["loss"]).info[
         "number"
     ]
