@@ -10,18 +10,14 @@ and "Proof" that the journal shows two cases that no rule can tell apart, or a b
 | K2 | Synchronous tasks miss the share | `scheduling/test_known_misses.py::test_synchronous_consortium_keeps_no_task_far_behind`, `test_workload_keeps_the_share` | Yes |
 | K3 | Slow boxes cost the share | `scheduling/test_known_misses.py::test_workload_keeps_the_share` | Yes |
 | K4 | Boxes without suspension cost the share | `scheduling/test_known_misses.py::test_workload_keeps_the_share` | Yes |
-| K5 | An honest update is discounted | `core/test_outliers.py::test_honest_pair_beyond_the_default_limits_keeps_its_weight` | Proof |
-| K7 | A false sample count dominates | `core/test_outliers.py::test_sample_count_that_is_always_false_is_an_outlier` | Proof |
 | K13 | A saturated leader costs the share, on 68 machines | None | No |
 | K15 | Short leases at `max_leases` miss the share | `scheduling/test_known_misses.py::test_workload_keeps_the_share` | Proof |
 | K18 | Transfers cost the quorum | `faults/test_queued_links.py::test_equal_queues_on_all_links_start_no_election` | Yes |
 | K19 | Slow receipts add sums | `leadership/test_pools.py::test_slow_receipts_add_no_sums_to_a_congested_link` | Yes |
-| K24 | An integer table is clipped or corrupted | `gateway/test_equivalence.py::test_correct_change_of_a_table_by_one_box_enters_the_mean`, `test_constant_table_is_protected_while_training_changes_another` | Proof |
 | K28 | A gateway's restart discards partial uploads | `gateway/test_power_loss.py::test_partial_upload_resumes_after_a_restart` | On paper |
 | K38 | Memory grows for an hour; no leak is established | None | No |
 | 1.16 | A cold start needs all five coordinators | `consensus/test_cold_start.py::test_four_of_five_restart_during_growth_with_a_disk_from_three_voters` | On paper |
 | 2.7 | A corrupt etcd record is copied | `consensus/test_scrub.py::test_corrupt_one_of_two_members_is_identified_without_a_checksum` | On paper |
-| 2.10 | Pooling changes outlier verdicts | `gateway/test_equivalence.py::test_outlier_in_a_pooled_sum_gets_its_own_verdict`, `gateway/test_pooled_verdicts.py::test_limit_does_not_depend_on_the_pooling_of_another_site` | Proof |
 | 4.4 | One aggregation exceeds the memory budget | `aggregator/test_rounds.py::test_one_aggregation_fits_the_memory_budget` | Yes |
 | 4.11 | A late box has no partners | `core/test_min_sum_size.py::test_last_box_has_partners_after_a_slow_box_of_another_site_vanishes` | Proof |
 | 7.22 | One task ends a shared lease | `core/test_families.py::test_limit_of_one_group_revokes_no_lease_of_the_other`, `test_joining_member_revokes_no_lease_of_a_paused_one` | Yes |
@@ -32,7 +28,6 @@ and "Proof" that the journal shows two cases that no rule can tell apart, or a b
 | 7.126 | A removal misses a certificate | `deployment/test_outdated_directory.py::test_removal_revokes_a_reissued_certificate_that_no_node_has_used` | On paper |
 | 7.133 | `target_updates` costs a share | `scheduling/test_early_seals.py::test_surplus_of_a_task_with_target_updates_yields_to_another_share` | Yes |
 | 7.175 | Usage omits an outage | `core/test_usage.py::test_lease_that_trains_through_a_loss_of_the_quorum_is_counted_in_full` | Yes |
-| 7.184 | A constant table raises the outlier limit | `aggregation/test_optimizers.py::test_model_norm_omits_a_constant_table` | Yes |
 | 7.261 | A task stalls after a recovery | `core/test_lost_inputs.py::test_round_with_a_deleted_sum_and_a_later_receipt_can_publish`, `test_task_whose_latest_model_was_deleted_has_a_model_to_train` | No |
 | 7.262 | `abort_seconds` costs versions or the share | `scheduling/test_aborts.py::test_box_without_suspension_waits_for_the_start_of_an_aborted_round`, `test_task_whose_leases_nearly_fill_abort_seconds_keeps_its_share` | Yes, for the share |
 | 7.274 | Suspensions cost the share at `max_leases` | `scheduling/test_known_misses.py::test_workload_keeps_the_share` | Yes |

@@ -1,6 +1,6 @@
 # One faulty box against a model
 
-The first two sections describe the released design, and the last one what replaced it.
+These are the designs of log formats 1 to 3. [Limits in the ticket](update-limits.md) replaced them.
 
 ## Problem
 

@@ -253,9 +253,10 @@ def test_vector_is_an_additive_mask_only_after_a_round_leaves_it_unchanged():
     assert run_round(model, [tensors]).model_norm == 15
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="7.184: like a frozen trunk")
-def test_model_norm_omits_a_constant_table():
+def test_model_norm_includes_a_constant_table_like_a_frozen_trunk():
     positions = np.arange(1000, dtype=np.float32)
     model = serialize_tensors({"positions": positions, "weight": np.float32([3])})
 
-    assert run_round(model, [{"positions": positions, "weight": np.float32([4])}]).model_norm == 4
+    result = run_round(model, [{"positions": positions, "weight": np.float32([4])}])
+
+    assert result.model_norm == pytest.approx(np.linalg.norm([*positions, 4]))
