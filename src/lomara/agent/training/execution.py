@@ -85,7 +85,7 @@ class Execution:
     def run(self) -> WorkReply:
         if "torch" not in sys.modules:
             return self._run_trainer()
-        from lomara.agent.training.state_dict_loads import check_state_dict_loads
+        from lomara.protocol.tensors.state_dict_loads import check_state_dict_loads
 
         bases = [
             arrange_tensors(self._load_stored_tensors(task), naming)
