@@ -39,10 +39,18 @@ orders of its own format to an upgraded worker. The version precedes the hello, 
 - Every command of the state machine's released tests ran on both copies: 258,804 gave equal states. The 45 others were in
   four tests that replace a constant of the released copy alone.
 - `tests/compatibility/release-9d0441e/record_logs.py` generates logs with the release, and `LOMARA_LOGS_PATH` runs
-  `tests/migration/test_conversion.py` on its output. The repository has 18.
+  `tests/migration/test_conversion.py` on its output. The repository has 18. All of 1,123 logs, 123 of them with faulty
+  gateways, gave the release's states.
+- Three real nodes of each release were stopped, killed, or restored from a backup while their agents kept training. Every
+  acknowledged update was then in exactly one manifest or pending, and each version followed from its manifest. That also held
+  after four kills during the conversion, and when one node was upgraded, downgraded and all were then upgraded in turn.
 
 ## What went wrong
 
 - Conversion by field name passed every test of stored data, but a real upgrade published a BatchNorm mean of 2.91 instead
   of 3.0. A new field's default is well typed without being right: waiting sums needed their base versions.
+- The first step for held sums did not count an outlier's box toward `min_updates`. That box cannot train the version
+  again, so on real processes a task with three boxes never published. It now counts, unless a site has `min_boxes`.
+- In a mixed cluster, two sums of an earlier gateway were rejected as `invalid` just after a node was upgraded. Their updates
+  had no receipts, and the boxes trained again.
 - `tarfile`'s stream mode took 70 s to skip the 64 MB of zeros in the stored etcd log. Random access takes under 1 s.

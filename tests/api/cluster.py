@@ -261,11 +261,7 @@ class ApiCluster:
         """Complete one of the task's leases, and return its ID."""
         job = self.get_job(task)
         if job.model_id is None:
-            self.report(
-                link.JobComposed(
-                    job.name, job.open_round.id, self.store_blob(b"model"), has_trunk=True
-                )
-            )
+            self.report(link.JobComposed(job.name, job.open_round.id, self.store_blob(b"model")))
         lease = await wait_until(lambda: next(iter(job.leases.values()), None))
         task_scalars = dict.fromkeys(job.tasks, scalars or {"loss": 0.5})
         update = link.Update(lease, 10, 10.0, 1.0, task_scalars, affinity)

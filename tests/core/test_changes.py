@@ -136,7 +136,7 @@ def submit_private_task(scenario, **keys):
 
 
 def publish_with_noise(scenario):
-    scenario.report(replace(scenario.create_aggregation_report(), has_noise=True))
+    scenario.report(scenario.create_aggregation_report())
 
 
 def test_noise_covers_a_box_with_two_updates_in_a_version(scenario):
@@ -160,17 +160,14 @@ def test_only_the_first_aggregation_with_noise_is_published(scenario):
     submit_private_task(scenario)
     scenario.upload(scenario.grant("a"))
     scenario.advance(60)
-    exact = scenario.create_aggregation_report()
-    first, second = (
-        replace(scenario.create_aggregation_report(), has_noise=True) for _ in range(2)
-    )
-    for report in (exact, first, second):
+    first, second = (scenario.create_aggregation_report() for _ in range(2))
+    for report in (first, second):
         scenario.report(report)
 
     assert [version.model_id for version in scenario.state.tasks["task"].versions[1:]] == [
         first.model.id
     ]
-    assert scenario.state.blobs.keys().isdisjoint([exact.model.id, second.model.id])
+    assert second.model.id not in scenario.state.blobs
 
 
 def test_restore_spends_the_budget_and_aggregates_no_sum_again(scenario):

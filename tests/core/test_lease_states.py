@@ -235,7 +235,7 @@ def test_deletion_of_a_member_leaves_the_sealed_round_to_the_others(scenario, ot
     apply_actions(scenario, "cancel", "delete", task="x")
     scenario.report(late_report)
     [order] = plan_orders(scenario)
-    scenario.report(link.JobComposed(order.job, order.round_id, scenario.create_blob(), True))
+    scenario.report(link.JobComposed(order.job, order.round_id, scenario.create_blob()))
 
     [order] = plan_orders(scenario)
     assert [member.task for member in order.inputs.members] == list(others)

@@ -55,7 +55,7 @@ def publish_first_version(scenario):
 def list_published_boxes(scenario, task):
     scenario.advance(60)
     entries = scenario.get_job(task).sealed_round.entries
-    scenario.report(replace(scenario.create_aggregation_report(task), has_head_rules=True))
+    scenario.report(scenario.create_aggregation_report(task))
     return sorted(entry.lease.partition(":")[0] for entry in entries)
 
 
@@ -73,11 +73,6 @@ def test_head_keeps_its_weights_in_the_round_that_a_split_passes_on():
     manifest = msgspec.json.decode(order.manifest, type=api.Manifest)
     weights = [(item.weight, item.trunk_weight) for item in manifest.updates]
     assert weights == [(990, 1000), (10, 1000), (50, None)]
-    # A worker of an earlier release would divide the head by 2050.
-    for has_head_rules in (False, True):
-        report = scenario.create_aggregation_report("x")
-        scenario.report(replace(report, has_head_rules=has_head_rules))
-        assert scenario.state.tasks["x"].versions[-1].number == has_head_rules
 
 
 def test_box_without_samples_of_a_member_does_not_count_for_its_minimum():
@@ -367,8 +362,6 @@ def test_groups_continue_from_the_merged_trunk_before_version_1(others):
     assert isinstance(order, link.ComposeJob)
     composed = compose_model([models[order.models[0].id]], order.members, models[order.trunk.id])
     assert view_tensors(composed) == {"trunk": 1, "head.0": 2}
-    for has_trunk in (False, True):
-        scenario.report(link.JobComposed("y", order.round_id, scenario.create_blob(), has_trunk))
-        assert (scenario.get_job("y").model_id is not None) == has_trunk
+    scenario.report(link.JobComposed("y", order.round_id, scenario.create_blob()))
     assert scenario.publish("y") == [lease]
     assert order.trunk.id not in scenario.state.blobs

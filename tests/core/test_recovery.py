@@ -227,7 +227,6 @@ def test_recovery_refunds_no_privacy_budget(scenario):
     upload_updates(scenario, "a")
     scenario.advance(60)
     report = scenario.create_aggregation_report()
-    report.has_noise = True
     scenario.report(report)
     lose_blobs(scenario, get_model_id(scenario, 1))
 

@@ -209,7 +209,7 @@ class Worker:
     async def _run_round_order(self, order):
         if isinstance(order, link.ComposeJob):
             model = await self._store({})
-            self._report(link.JobComposed(order.job, order.round_id, model, has_trunk=True))
+            self._report(link.JobComposed(order.job, order.round_id, model))
             return
         inputs, total = order.inputs, Counter()
         for item in inputs.sums:

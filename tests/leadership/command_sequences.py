@@ -226,9 +226,7 @@ class CommandSequence:
         for job in list(self.state.jobs.values()):
             current = job.open_round
             if job.model_id is None:
-                self.report(
-                    link.JobComposed(job.name, current.id, self.create_blob(), has_trunk=True)
-                )
+                self.report(link.JobComposed(job.name, current.id, self.create_blob()))
             elif job.sealed_round:
                 members = [self.create_blob() for _ in job.tasks] if len(job.tasks) > 1 else []
                 model, *others = (self.create_blob() for _ in range(3))

@@ -117,7 +117,7 @@ class Fuzzer:
         for job in list(self.leader.state.jobs.values()):
             if job.model_id is None:
                 round_id, model = (job.sealed_round or job.open_round).id, self.create_blob()
-                self.report(link.JobComposed(job.name, round_id, model, has_trunk=True))
+                self.report(link.JobComposed(job.name, round_id, model))
             elif job.sealed_round:
                 members = [self.create_blob() for _ in job.tasks] if len(job.tasks) > 1 else []
                 model, manifest = self.create_blob(), self.create_blob()

@@ -76,7 +76,7 @@ class Scenario:
     def compose(self, task):
         job = self.get_job(task)
         round_id = (job.sealed_round or job.open_round).id
-        self.report(link.JobComposed(job.name, round_id, self.create_blob(), has_trunk=True))
+        self.report(link.JobComposed(job.name, round_id, self.create_blob()))
 
     def create_aggregation_report(self, task="task"):
         job = self.get_job(task)

@@ -107,12 +107,8 @@ class WorkerContext(IngestContext):
         return self.signer.decode_ticket(text)
 
     def issue_ticket(self, ticket: Ticket, order: LeaseOrder) -> str:
-        # The site's first gateway can start during the lease. A worker of release 0.1, which
-        # reports no expiry time, refuses a ticket with the site's signature.
-        for_gateway = ticket.site in self.directory.gateway_sites or all(
-            worker.certificate_expiry_time for worker in self.directory.workers
-        )
-        return self.signer.encode_ticket(ticket, for_gateway=for_gateway)
+        # The site's first gateway can start during the lease.
+        return self.signer.encode_ticket(ticket, for_gateway=True)
 
     async def load_model(self, ticket: Ticket) -> memoryview:
         return await self.blobs.load(ticket.model, ticket.job, is_shared=True)

@@ -138,7 +138,7 @@ class RoundAggregator:
                     compose_model, models, order.members, trunk
                 )
                 blob = await self._store(model, order.job)
-                composed = JobComposed(order.job, order.round_id, blob, trunk is not None)
+                composed = JobComposed(order.job, order.round_id, blob)
                 if order.encoding is not None:
                     layout = get_update_layout(parse_layout(model), order.encoding)
                     composed.update_bytes = layout.size
@@ -175,7 +175,7 @@ class RoundAggregator:
         request = PrefetchModel(inputs.job, model, inputs.model.id)
 
         async def send_request(address: str) -> None:
-            with contextlib.suppress(OSError, LomaraError):  # An earlier release refuses it.
+            with contextlib.suppress(OSError, LomaraError):  # Its first download fetches it.
                 await peers.client.send_request(address, request)
 
         for worker in context.directory.workers:
@@ -244,8 +244,6 @@ class RoundAggregator:
             member_models=member_models,
             manifest=manifest,
             optimizer_state=states[0] if states else None,
-            has_noise=deviation > 0,
-            has_head_rules=order.head_rules is not None,
             other_manifests=tuple(other_manifests),
             stored_base_versions=result.stored_base_versions,
         )

@@ -136,7 +136,6 @@ def set_composed_model(context: Context, report: JobComposed) -> None:
         job is None
         or job.model_id is not None
         or (job.sealed_round or job.open_round).id != report.round_id
-        or (job.trunk_id is not None and not report.has_trunk)
         or not is_referenceable(context.state, report.model)
     ):
         discard_blobs(context, [report.model])

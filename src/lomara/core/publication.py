@@ -6,7 +6,6 @@ from lomara.core.context import Context
 from lomara.core.demand import finish_if_complete, refresh_demand
 from lomara.core.families import record_affinity
 from lomara.core.limits import find_dominant_box, forget_old_norms
-from lomara.core.members import create_head_rules
 from lomara.core.retention import apply_retention
 from lomara.core.rounds import advance_round
 from lomara.core.state import ClusterState, Job, Round, RoundSummary, Task, Version
@@ -27,8 +26,6 @@ def publish_round(context: Context, report: RoundAggregated) -> None:
         job is None
         or sealed is None
         or sealed.id != report.round_id
-        or (job.spec.privacy is not None and not report.has_noise)
-        or (not report.has_head_rules and create_head_rules(state, job, sealed) is not None)
         or not all(is_referenceable(state, blob) for blob in blobs)
     ):
         discard_blobs(context, blobs)

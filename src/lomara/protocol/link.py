@@ -194,8 +194,6 @@ class RoundAggregated(Tagged, tag="RoundMerged"):
     member_models: list[Blob]  # One per member; empty when the job has one member.
     manifest: Blob
     optimizer_state: Blob | None
-    has_noise: bool = False  # A worker of an earlier release ignores noise_deviation.
-    has_head_rules: bool = False  # Likewise head_rules.
     other_manifests: tuple[Blob, ...] = ()
     # The versions whose statistics are in optimizer_state. None: the model has no statistics.
     stored_base_versions: tuple[int, ...] | None = None
@@ -205,7 +203,6 @@ class JobComposed(Tagged):
     job: str
     round_id: int
     model: Blob
-    has_trunk: bool = False  # A worker of an earlier release ignores ComposeJob.trunk.
     update_bytes: int = 0  # The size of one encoded update. 0: unknown.
 
 

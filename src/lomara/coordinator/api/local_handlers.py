@@ -234,12 +234,12 @@ class LocalHandlers:
                 node.problem = "its coordinator does not answer" if node.worker_count else "down"
             if expiry_time := node.certificate_expiry_wall_time:
                 status.advice += describe_expiry(f"of node {node.name}", expiry_time, NODE_REMEDY)
-        if status.leader is None:
-            unreachable = [name for name in names if probe_by_name[name] is None]
-            status.advice.insert(0, _describe_missing_quorum(self._node.name, names, unreachable))
         versions = {name: probe.format_version for name, probe in probe_by_name.items() if probe}
         if outdated_peers := list_outdated_nodes(versions):
             status.advice.insert(0, describe_outdated_peers(outdated_peers))
+        elif status.leader is None:
+            unreachable = [name for name in names if probe_by_name[name] is None]
+            status.advice.insert(0, _describe_missing_quorum(self._node.name, names, unreachable))
         return status
 
     async def _confirm_access(self, identity: Identity | None) -> None:

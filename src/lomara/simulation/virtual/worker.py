@@ -98,7 +98,7 @@ class VirtualWorker:
 
     def compose_job(self, order: ComposeJob, size: int) -> None:
         model = self.create_blob(size)
-        self.reports.append(JobComposed(order.job, order.round_id, model, order.trunk is not None))
+        self.reports.append(JobComposed(order.job, order.round_id, model))
 
     def aggregate_round(self, order: AggregateRound) -> None:
         self._timeline.schedule(
