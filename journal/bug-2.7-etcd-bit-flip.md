@@ -1,6 +1,6 @@
 # 2.7 A flipped bit in one etcd database changed a version
 
-Fixed, except for one case. Found by the storage tester, a model.
+Fixed; the last section has the current design. Found by the storage tester, a model.
 
 **How it showed.** One bit of an update's weight was flipped in one node's database. That node led after a restart,
 and published the wrong mean. With only a checksum on batches, its coordinator crashed in a loop instead. A flipped bit in
@@ -65,9 +65,32 @@ etcd's leadership on.
 missing, from another history or flipped like the database decided nothing. No single flip or truncation of a small synthetic WAL
 (2,304 cases) supported a wrong value. Searching a 64 MB segment took 1 s of CPU time.
 
-**Still open.** The rejoining node's WAL may lack the batch, because the node was down or lost its disk. It then copies a corrupt
-leader that has not compared its log since the flip. `test_corrupt_one_of_two_members_is_identified_without_a_checksum` shows it.
+**What that left open.** The rejoining node's WAL may lack the batch, because the node was down or lost its disk. It then copies a corrupt
+leader that has not compared its log since the flip.
 The same holds for a record that is overwritten, such as an earlier release's head: there an old WAL could support the wrong value.
 
 **Rejected by reasoning.** Refusing the rejoin while two copies differ. If no coordinator can replay that batch, no snapshot
 supersedes it, so the cluster would stay down also when the leader's copy is the intact one.
+
+## A checksum on every value
+
+Each of the fixes above added a rule for one kind of record, because some had no checksum and none covered its key.
+
+**Design.** `consensus/checksums.py` puts an 8-byte marker and the XXH3-64 of the key and the payload before every value. A member
+with fewer valid values than another is corrupt. That deleted the search of the WAL, the vote on the log's hash and the scrub's
+decoder for each key. A value is an earlier release's only if both the marker and the checksum differ, so no single flip makes one.
+
+**Migration.** The first takeover writes the head and the generation with checksums, in one transaction. The leader then rewrites the
+node list, the lock and the serials, each once two members agree on it. Its first snapshot supersedes the earlier log. Until that
+takeover the lock and the node list stay plain, because nodes of the earlier release may still run and read them.
+
+**Wrong guesses.**
+- That every vote could go. A flip in a key can uncover an older revision with a valid checksum, and no checksum covers etcd's
+  revisions. The majority still breaks those ties, and a takeover still needs two members with one head.
+- That the generation could be rewritten like any value. Followers and nodes compared its stored bytes, and would have taken
+  the rewrite for a forced recovery. They now compare the number.
+
+**Tests.** `test_checksums.py` flips every bit of a key and its value. `test_scrub.py` flips seven kinds of record in one of two
+running members, and migrates a store whose nearest member has a corrupt node list.
+
+**Limit.** Between two members, a flip in an earlier release's value stays undecidable until the migration.

@@ -5,13 +5,16 @@
 - **Cause.** Only the directory that issued a certificate recorded its serial.
 - **Fix.** Each node also stores its serial in etcd, and a removal or a replacement revokes those too. So do
   `cluster add`, `replace` and, if it reaches a quorum, `certificate reissue`.
-- **Open.** An outdated copy misses a certificate that was reissued without a quorum, by an earlier release or before the last
-  restore, until a node runs with it. etcd's revocation list matches only serials, so the key cannot be revoked instead. Keeping
-  the serial would fix it, but X.509 requires unique ones, and the manual promises a new one.
+- **What that left open.** An outdated copy missed a certificate that was reissued without a quorum or before the last restore,
+  until a node ran with it. etcd's revocation list matches only serials, so the key cannot be revoked instead.
 - **Tests.** `tests/deployment/test_outdated_directory.py`: `test_removal_revokes_a_certificate_that_the_copy_lacks`, and
-  `test_removal_revokes_a_reissued_certificate_that_no_node_has_used`, whose offline case is expected to fail.
+  `test_removal_revokes_a_reissued_certificate_that_no_node_has_used`. Also `test_serial_blocks.py`.
 - **Cost.** One etcd key for each certificate, which the node's poll of the node list also reads.
-- **Further attempts, rejected by reasoning.** The outdated copy and the cluster have no data that depends on a random serial which
-  was drawn offline, so no list of serials can have it. Serials derived from the key and a counter could be revoked in advance, but
-  two copies would issue the same one, the count has no bound, and an earlier release's stay unknown. Refusing unlisted names
-  protects Lomara's ports but not etcd's, which have the whole state. That leaves a new node CA at each removal.
+- **Second fix.** The certificates of one key take their serials from one aligned block of 16, and a removal revokes the block of
+  each serial that it knows. A random serial of an earlier release also lies in a block, so nothing is migrated.
+- **Rejected by reasoning.** One serial for each key: X.509 requires unique ones, and the manual promises a new one. An unbounded
+  counter cannot be revoked in advance. Refusing unlisted names protects Lomara's ports but not etcd's. A new node CA at each
+  removal would have to reach every box.
+- **Its cost.** A serial repeats after 16 reissues, or if two copies of the directory reissue the same certificate. The node list
+  has 16 serials for each removed key.
+- **Limit.** A certificate that an earlier release reissued has a random serial. It is known only once a node has run with it.

@@ -12,8 +12,12 @@ tagged source and its issues. 3.4.16 and 3.5.30 were run; 3.6 and later were onl
 | 3.5.1 to 3.5.19 | A promotion is not stored in the database, so after a rolling restart every member is a learner there. 3.6 then does not start. | Issue 19557 | Refused. |
 | 3.5.20 to 3.5.23 | Sound, but a snapshot from an older member brings the wrong records along. 3.5.24 repairs them. | Issue 20793 | Accepted; the upgrade step names 3.5.24. |
 | 3.6.0 to 3.6.3 | Can fail to start when it replays a promotion. | Pull request 20387 | Refused. |
-| 3.6 | Adds `--peer-skip-client-san-verification`. 3.7 drops the `experimental-` one. | `embed/config.go` | Flag by version. |
-| 3.8 | Is to drop `--max-snapshots`. | The changelog of 3.7 | Flag by version. |
+| 3.6, 3.7 | 3.6 adds `--peer-skip-client-san-verification`, and 3.7 drops the `experimental-` one. Both still write `.snap` files. | `embed/config.go`; pull request 21160 | Refused until tested. |
+| 3.8 | Neither writes nor loads `.snap` files, and drops `--max-snapshots`. | Pull requests 22263, 22306 | Refused. |
+
+3.6.4 and later were at first accepted from their source alone, with flags by version. That reading missed that
+`consensus/wal.py` takes a cold start's member lists from the `.snap` files. Only a series that the tests have run is
+accepted now, and neither Debian nor conda-forge packages 3.6. A cluster that runs it needs a backup and a restore.
 
 Debian 13 packages 3.5.16, so an unsafe etcd that is merely on `PATH` is skipped for the pinned one,
 and `make demo` works there. That fallback could destroy a 3.5 cluster's member: a rejoin deletes
