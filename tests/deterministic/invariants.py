@@ -64,16 +64,12 @@ def _validate_jobs(state: ClusterState) -> None:
             for name, number in keys:
                 assert name in job.tasks
                 assert box not in state.tasks[name].open_evaluations[number].held
-        # A restore joins such a task's two rounds, and each staleness refers to its former round.
-        task = state.tasks[job.tasks[0]]
-        is_spent = task.info.privacy and task.info.privacy.last_version == task.versions[-1].number
         for current in filter(None, (job.open_round, job.sealed_round)):
             counted = [entry for entry in current.entries if not entry.is_outlier]
             assert {entry.lease.partition(":")[0] for entry in counted} <= current.boxes
             assert current.boxes <= {entry.lease.partition(":")[0] for entry in current.entries}
-            bases = Counter((x.lease.partition(":")[0], x.staleness) for x in current.entries)
-            round_count = 2 if is_spent else 1
-            assert max(bases.values(), default=0) <= round_count, "a box trained a version twice"
+            bases = Counter((x.lease.partition(":")[0], x.base_version) for x in current.entries)
+            assert max(bases.values(), default=0) <= 1, "a box trained a version twice"
             ends = [0, *(item.end_index for item in current.sums)]
             assert [item.start_index for item in current.sums] == ends[:-1]
         assert len(job.norms.boxes) <= MAX_SAMPLE_SIZE

@@ -231,9 +231,7 @@ class CommandSequence:
                 members = [self.create_blob() for _ in job.tasks] if len(job.tasks) > 1 else []
                 model, *others = (self.create_blob() for _ in range(3))
                 round_id = job.sealed_round.id
-                self.report(
-                    link.RoundAggregated(job.name, round_id, model, 1.0, members, *others, True)
-                )
+                self.report(link.RoundAggregated(job.name, round_id, model, 1.0, members, *others))
             elif len(current.sums) > 1:
                 end_index = current.sums[-1].end_index
                 self.report(link.SumsCompacted(current.id, end_index, self.create_blob()))
@@ -335,6 +333,7 @@ class CommandSequence:
             commands.SetDraining(choose(NODES), self.draw_bool(0.3)),
             commands.SetRevoked("box", choose(BOXES), self.draw_bool(0.3)),
             commands.SetCopyCount(choose([1, 2])),
+            commands.SetZones({node: choose(["east", "west"]) for node in NODES}),
             commands.SetWallTime(1.8e9 + number * 1e4),
             commands.AddEnrolmentToken(str(number), EnrolmentToken("site", number + 50.0), 1.0),
             commands.EnrolBox(choose(BOXES), choose(["site", "other"]), self.draw_bool(0.3)),
