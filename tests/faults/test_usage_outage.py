@@ -1,0 +1,39 @@
+"""A real box trains through a loss of the quorum, in which cluster time stands still."""
+
+import asyncio
+import contextlib
+import time
+
+import pytest
+from support.held_boxes import HeldHost, start_box, submit_task
+from support.scripted_worker import wait_until
+
+pytestmark = pytest.mark.slow
+
+OUTAGE_SECONDS = 8
+
+
+@pytest.mark.parametrize("reports_timings", [True, False])
+async def test_usage_includes_the_time_without_a_quorum(start_cluster, reports_timings):
+    injector = start_cluster()
+    cluster, host = injector.cluster, HeldHost()
+    host.reports_timings = reports_timings
+
+    async with contextlib.AsyncExitStack() as stack:
+        client = stack.enter_context(cluster.create_client())
+        submit_task(client, min_updates=2)
+        await start_box(stack, cluster, "sim-0", 1000.0, host)
+        await wait_until(lambda: host.is_training)
+        start_time = time.monotonic()
+        await injector.start_fault("kill", cluster.node_names)
+        await asyncio.sleep(OUTAGE_SECONDS)
+        injector.end_fault("kill", cluster.node_names)
+        await asyncio.to_thread(cluster.wait_until_ready)
+        await wait_until(lambda: client.get_status().online_box_count == 1)
+        host.may_upload.set()
+        await wait_until(lambda: host.outcomes)
+        expected_seconds = time.monotonic() - start_time
+
+        await wait_until(lambda: client.get_usage("2000-01", "2999-12").rows)
+        (row,) = client.get_usage("2000-01", "2999-12").rows
+    assert row.device_seconds == pytest.approx(expected_seconds, abs=OUTAGE_SECONDS / 2)
