@@ -104,7 +104,7 @@ async def test_recovery_from_a_minority_keeps_a_changed_worker_count(etcd):
     cluster = etcd.local.directory.load_config()
     with mock.patch.object(operator, "_wait_for_audit"):  # The survivor misses this commit.
         node = replace(cluster.nodes[0], base_port=1, worker_count=2)
-        await operator._admit_node(mock.AsyncMock(cluster=cluster), node, None)
+        await operator._admit_node(mock.AsyncMock(cluster=cluster), node, None, None)
     etcd.start("node2")
 
     await recover_quorum(etcd, "node2")

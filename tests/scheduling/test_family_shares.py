@@ -18,7 +18,7 @@ def submit_member(simulator, name):
     state = simulator.controller.state
     keys = {"merge_family": "family", "merge_size": 2, "head_tensors": ("head",)}
     spec = replace(state.tasks["a"].spec, name=name, **keys)
-    model = Blob(create_blob_id(state.time, name), name, 1000, ["node0", "node1"])
+    model = Blob(create_blob_id(state.time, name), name, 1000, ["node-0", "node-1"])
     simulator.controller.apply(SubmitTask(spec, ModelInfo(1000, 250, 1.0, 1000), model))
 
 

@@ -138,7 +138,7 @@ class BoxQueue:
         if fraction < 1 and self._generator.random() > fraction:
             jobs, last_start_jobs = jobs if is_urgent else [], ()
         for box in sweep[-count:]:
-            if not box.is_online:  # It may have been removed since the pass began.
+            if self._fleet.boxes.get(box.box.name) is not box:  # Removed since the pass began.
                 continue
             is_due = box.wake_time <= now or (jobs and _may_displace(box, jobs, now))
             if box.evaluation_jobs and (box.box.free_slot_count or box.retry_time <= now):
