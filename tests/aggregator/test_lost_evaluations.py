@@ -33,8 +33,11 @@ def find_process(cluster, module):
     return process
 
 
+@pytest.mark.parametrize("is_crash", [True, False])
 @pytest.mark.parametrize("has_leader", [True, False])
-def test_evaluation_is_leased_again_after_a_crash(start_cluster, tmp_path, has_leader):
+def test_evaluation_counts_once_after_a_crash_or_a_stop(
+    start_cluster, tmp_path, has_leader, is_crash
+):
     cluster = start_cluster(coordinator_count=1).cluster
     worker = find_process(cluster, "lomara.aggregator.worker")
     directory = tmp_path / "box"
@@ -55,10 +58,16 @@ def test_evaluation_is_leased_again_after_a_crash(start_cluster, tmp_path, has_l
         wait_until(lambda: '"evaluated"' in egress_path.read_text())
         if not has_leader:
             find_process(cluster, "lomara.coordinator.server").kill()
-        worker.kill()  # The node restarts both processes.
+        if is_crash:
+            worker.kill()
+        else:
+            worker.terminate()
+            worker.resume()
+        wait_until(lambda: not worker.is_running())  # The node restarts both processes.
 
         cluster.wait_until_ready()
         wait_until(lambda: client.get_version("task").evaluation_count)
         version = client.get_version("task")
-    assert (version.evaluation_count, version.evaluation) == (1, {"loss": 2.0})
-    assert egress_path.read_text().count('"type":"evaluation"') == 2  # One for each lease.
+    lease_count = egress_path.read_text().count('"type":"evaluation"')  # One for each lease.
+    assert lease_count in ((2,) if is_crash else (1, 2))
+    assert (version.evaluation_count, version.evaluation) == (1, {"loss": lease_count})

@@ -12,6 +12,7 @@ from differential.reference import TaskReference, describe_update, limit_sample_
 from differential.workload import (
     BOX_NAMES,
     SCALAR_NAMES,
+    SITES,
     compute_scalars,
     create_model,
     get_sample_count,
@@ -107,6 +108,35 @@ def compare_evaluations(record: RunRecord, task: str) -> Iterator[str]:
             yield f"version {number} has evaluation {evaluation}, the mean of no {count} boxes"
 
 
+def compute_site_losses(record: RunRecord, task: str, number: int) -> dict[str, tuple[float, int]]:
+    """Return the mean training loss and the sample count of each site that trained the version."""
+    versions, results = record.tasks[task].versions, {}
+    for site, boxes in SITES.items():
+        if updates := [x for x in list_updates(record, task, number) if x.box in boxes]:
+            scalars = [
+                compute_scalars(record.seed, task, x.box, "train", versions[x.base_version].tensors)
+                for x in updates
+            ]
+            weights = [update.own_count for update in updates]
+            results[site] = np.average([x["loss"] for x in scalars], weights=weights), sum(weights)
+    return results
+
+
+def select_best_training_version(record: RunRecord, task: str) -> int:
+    """Compare each version with the best earlier one on their common sites, or else by means."""
+    versions, best = record.tasks[task].versions, 1
+    for number in range(2, len(versions)):
+        later, earlier = (compute_site_losses(record, task, x) for x in (number, best))
+        terms = [
+            min(later[site][1], earlier[site][1]) * (later[site][0] - earlier[site][0])
+            for site in later.keys() & earlier.keys()
+        ]
+        mean, best_mean = (versions[x].info["metrics"]["loss"] for x in (number, best))
+        if (sum(terms) if terms else mean - best_mean) < 0:
+            best = number
+    return best
+
+
 def compare_best_version(record: RunRecord, task: str) -> Iterator[str]:
     """The means of two versions are comparable only if the same boxes reported them."""
     versions, best = record.tasks[task].versions, record.tasks[task].best_version
@@ -118,10 +148,10 @@ def compare_best_version(record: RunRecord, task: str) -> Iterator[str]:
             if boxes and boxes == evaluators[best]
         }
     else:
-        rounds = [list_updates(record, task, number) for number in range(1, len(versions))]
-        if len({tuple(update.box for update in updates) for updates in rounds}) > 1:
-            return
         losses = {x.info["number"]: x.info["metrics"]["loss"] for x in versions[1:]}
+        if best != (expected := select_best_training_version(record, task)):
+            yield f"the best version is {best}, for the losses {losses}; expected {expected}"
+        return
     if losses.get(best) != min(losses.values(), default=np.nan):
         yield f"the best version is {best}, for the losses {losses}"
 

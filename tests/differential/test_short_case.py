@@ -5,7 +5,7 @@ import subprocess
 import sys
 from pathlib import Path
 
-from differential.comparison import list_differences
+from differential.comparison import list_differences, select_best_training_version
 from differential.features import create_case, list_absent_features
 from differential.run import run_case
 
@@ -60,11 +60,7 @@ def lose_evaluation(record):
 def worsen_best_version(record):
     task = record.tasks["second"]
     task.spec["evaluation_box_count"] = 0
-    for version in task.versions[2:]:
-        version.manifest = task.versions[1].manifest
-    task.best_version = max(task.versions[1:], key=lambda x: x.info["metrics"]["loss"]).info[
-        "number"
-    ]
+    task.best_version = 2 if select_best_training_version(record, "second") == 1 else 1
 
 
 PLANTED_ERRORS = {

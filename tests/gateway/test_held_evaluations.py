@@ -18,6 +18,12 @@ def send_result(box, loss):
     box.send(Release(box.grant.lease, "evaluated"))
 
 
+async def stop_gateway(gateway):
+    gateway.process.terminate()
+    await asyncio.to_thread(gateway.process.wait)
+    await asyncio.to_thread(wait_until, lambda: not gateway.get_status().worker_count)
+
+
 async def check_mean(client, task, expected_loss, expected_count):
     await asyncio.to_thread(wait_until, lambda: client.get_version(task).evaluation_count)
     version = client.get_version(task)
@@ -38,7 +44,7 @@ async def test_results_at_two_gateways_share_one_mean(client, start_gateway, cre
     await check_mean(client, "pair", 5, 3)
 
 
-@pytest.mark.parametrize("fault", ["crash", "pause"])
+@pytest.mark.parametrize("fault", ["crash", "stop", "pause"])
 async def test_held_result_is_leased_again_after_a_fault(client, start_gateway, create_box, fault):
     gateway = start_gateway(fault, min_sum_size=2)
     submit_task(client, fault, max_versions=0, evaluation_box_count=2)
@@ -52,10 +58,12 @@ async def test_held_result_is_leased_again_after_a_fault(client, start_gateway, 
 
     if fault == "crash":
         gateway.kill()
+    elif fault == "stop":
+        await stop_gateway(gateway)
     else:
         os.killpg(gateway.process.pid, signal.SIGSTOP)
     await asyncio.to_thread(wait_until, lambda: not gateway.get_status().worker_count)
-    if fault == "crash":
+    if fault != "pause":
         await asyncio.to_thread(gateway.start)
     else:
         os.killpg(gateway.process.pid, signal.SIGCONT)
@@ -68,3 +76,54 @@ async def test_held_result_is_leased_again_after_a_fault(client, start_gateway, 
 
     await check_mean(client, fault, 4, 2)
     assert not list(gateway.directory.glob("state/held/*/*"))
+
+
+@pytest.mark.parametrize("stopped_index", [0, 1])
+async def test_mean_is_complete_when_one_of_two_gateways_returns(
+    client, start_gateway, create_box, stopped_index
+):
+    site = f"return{stopped_index}"
+    gateways = [start_gateway(site, f"{site}-{name}", min_sum_size=3) for name in "ab"]
+    stopped, other = gateways[stopped_index], gateways[1 - stopped_index]
+    submit_task(client, site, max_versions=0, evaluation_box_count=3)
+    first, second, third = boxes = [await create_box(site, index) for index in range(3)]
+    for box, gateway in zip(boxes, (stopped, other, other), strict=True):
+        await box.connect(f"{site}@{gateway.get_control_address()}")
+    for box in boxes:
+        box.grant = await box.receive(Grant)
+    send_result(first, 100)
+    await asyncio.to_thread(wait_until, lambda: client.get_task(site).running_count == 2)
+
+    await stop_gateway(stopped)
+    send_result(second, 4)
+    await asyncio.to_thread(stopped.start)
+    send_result(third, 10)
+    await first.connect(f"{site}@{stopped.get_control_address()}")
+    first.grant = await first.receive(Grant)
+    send_result(first, 1)
+
+    await check_mean(client, site, 5, 3)
+
+
+async def test_pause_loses_no_evaluation_without_min_sum_size(client, start_gateway, create_box):
+    gateway = start_gateway("unpooled")
+    submit_task(client, "unpooled", evaluation_box_count=1)
+    box = await create_box("unpooled", 0)
+    await box.connect()
+    await box.start_lease()
+
+    os.killpg(gateway.process.pid, signal.SIGSTOP)
+    await asyncio.to_thread(wait_until, lambda: not gateway.get_status().worker_count)
+    send_result(box, 2)
+    os.killpg(gateway.process.pid, signal.SIGCONT)
+    await asyncio.to_thread(wait_until, lambda: gateway.get_status().worker_count)
+    await box.connect()
+    await box.start_lease()
+    if box.grant.train:
+        await box.upload(1)
+        if not client.get_version("unpooled").evaluation_count:
+            await box.start_lease()
+    if box.grant.evaluate:
+        send_result(box, 2)
+
+    await check_mean(client, "unpooled", 2, 1)
