@@ -228,3 +228,27 @@ def test_site_without_a_mean_of_its_own_counts_in_the_comparison_of_training_met
     scenario.publish_round({"a0": 3, "b0": 13})
     scenario.publish_round({"a1": 2, "b1": 19})
     assert scenario.get_best() == 1
+
+
+def test_best_complete_version_outlives_the_partial_results_of_a_backlog():
+    scenario = PanelScenario("a0 b0 c0", [10, 9, 8, 7, 6], evaluation_box_count=3)
+    scenario.overrides = {("c0", number): 50 for number in range(1, 5)}
+    scenario.run_evaluations()
+    scenario.busy_boxes = {"c0"}
+    scenario.publish_versions(4)
+    scenario.busy_boxes = set()
+    scenario.run_evaluations()
+
+    assert (scenario.get_best(), scenario.list_retained()) == (0, [0, 4])
+
+
+def test_partial_version_does_not_decide_between_two_complete_ones():
+    scenario = PanelScenario("a0 b0 c0", [10, 9, 8], evaluation_box_count=3)
+    scenario.overrides = {("c0", 2): 50}
+    scenario.run_evaluations()
+    scenario.busy_boxes = {"c0"}
+    scenario.publish_versions(2)
+    scenario.evaluate_version("c0", 2)
+
+    assert scenario.get_best() != 2
+    assert 0 in scenario.list_retained()

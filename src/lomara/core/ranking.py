@@ -106,12 +106,28 @@ class _Comparator:
                 best = version
         return best
 
+    def _list_complete_versions(self, versions: list[Version]) -> list[Version]:
+        return [version for version in versions if not self._get_awaited_members(version)]
+
+    def _omit_complete_losers(self, versions: list[Version]) -> list[Version]:
+        """Rank the complete versions first, so that partial results cannot reverse their order."""
+        complete = self._list_complete_versions(versions)
+        if not 1 < len(complete) < len(versions):
+            return versions
+        best = self.select_best(complete)
+        lost_numbers = {x.number for x in complete if x is not best and self.has_lost(x, best)}
+        return [version for version in versions if version.number not in lost_numbers]
+
     def select_candidates(self, versions: list[Version]) -> tuple[list[Version], list[Version]]:
         """Return the candidates, best first, and the versions that are out of the ranking."""
         candidates: list[Version] = []
-        remaining = versions
+        remaining = self._omit_complete_losers(versions)
         while remaining and len(candidates) < MAX_CANDIDATE_COUNT:
-            best = self.select_best(remaining)
+            eligible = remaining
+            if len(candidates) == MAX_CANDIDATE_COUNT - 1:
+                # The missing results of the other candidates may prove a complete version better.
+                eligible = self._list_complete_versions(remaining) or remaining
+            best = self.select_best(eligible)
             candidates.append(best)
             remaining = [x for x in remaining if x is not best and not self.has_lost(x, best)]
         kept_numbers = {version.number for version in candidates}
