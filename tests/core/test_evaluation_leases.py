@@ -11,6 +11,7 @@ from support.evaluations import (
     send_evaluation,
     send_release,
 )
+from support.panels import PanelScenario
 from support.scenario import FAMILY, Scenario
 
 from lomara.core import commands
@@ -286,3 +287,95 @@ def test_replacement_evaluates_the_versions_on_which_a_box_failed(scenario, monk
     evaluate_pending(scenario)
 
     assert list_results(scenario) == [(number, 1) for number in range(3)]
+
+
+def run_next_evaluations(scenario, failing_numbers):
+    """Give each box one lease. Return the versions on which `evaluate` raised."""
+    failed_numbers = []
+    for box, (number, *_) in list_pending(scenario).items():
+        if number in failing_numbers:
+            send_release(scenario, grant_evaluation(scenario, box, version=number), "failed")
+            failed_numbers.append(number)
+        else:
+            run_evaluation_lease(scenario, box, number, version=number)
+    scenario.advance(20)
+    return failed_numbers
+
+
+@pytest.mark.parametrize("max_versions", [7, None])
+@pytest.mark.parametrize("failing_numbers", [{0}, {2}, {7}, {0, 1, 2}], ids=str)
+def test_failing_version_does_not_block_the_backlog(scenario, max_versions, failing_numbers):
+    scenario.submit(evaluation_box_count=3, max_versions=max_versions)
+    publish_versions(scenario, 7)
+    for _ in range(30):
+        run_next_evaluations(scenario, failing_numbers)
+
+    expected = [(None, 0) if number in failing_numbers else (number, 3) for number in range(8)]
+    assert (list_results(scenario), list_pending(scenario)) == (expected, {})
+
+
+def test_other_results_do_not_renew_the_attempts_at_a_failing_version(scenario):
+    scenario.submit(evaluation_box_count=3)
+    failed_numbers = []
+    for _ in range(8):
+        publish_versions(scenario, 1)
+        for _ in range(2):
+            failed_numbers += run_next_evaluations(scenario, {0})
+
+    assert len(failed_numbers) == 3 * MAX_FAILURE_COUNT
+    assert list_results(scenario)[1:] == [(number, 3) for number in range(1, 9)]
+
+
+@pytest.mark.parametrize("is_paused", [False, True])
+def test_box_that_only_evaluated_a_version_trains_it(scenario, is_paused):
+    scenario.submit(max_versions=0, evaluation_box_count=10)
+    send_evaluation(scenario, lease := grant_evaluation(scenario, "a"), 1.0)
+    scenario.apply(commands.UpdateTask("task", {"max_versions": 5}, None))
+    if is_paused:
+        scenario.apply(commands.ChangeTask("task", "pause"))
+    send_release(scenario, lease, "evaluated")
+    if is_paused:
+        scenario.apply(commands.ChangeTask("task", "resume"))
+
+    assert find_lease(scenario.state, scenario.grant("a")).train
+    assert (list_results(scenario), list(list_pending(scenario))) == ([(1.0, 1)], ["b", "c"])
+
+
+def test_each_member_counts_a_box_once_across_a_merge_and_a_split(scenario):
+    scenario.submit("x", evaluation_box_count=3, **FAMILY)
+    run_evaluation_lease(scenario, "a", 1.0, task="x")
+    scenario.submit("y", evaluation_box_count=3, **FAMILY)
+    scenario.compose("x")
+    assert list(list_pending(scenario, "x")) == ["b", "c"]
+    run_evaluation_lease(scenario, "a", 1.0, task="y")
+    run_evaluation_lease(scenario, "b", 4.0, task="x")
+    scenario.apply(commands.SplitJob([["x"], ["y"]]))
+
+    assert [list(list_pending(scenario, name)) for name in "xy"] == [["c"], ["b", "c"]]
+    assert list_results(scenario, "x") + list_results(scenario, "y") == [(2.5, 2), (1.0, 1)]
+
+
+def test_change_of_one_member_leaves_the_evaluations_of_the_other(scenario):
+    for name in "xy":
+        scenario.submit(name, evaluation_box_count=3, **FAMILY)
+    scenario.compose("x")
+    for name in "xy":
+        run_evaluation_lease(scenario, "a", 1.0, task=name)
+    lease = grant_evaluation(scenario, "b", "y")
+    scenario.apply(commands.UpdateTask("x", {"config": {"threshold": 2}}, None))
+    send_evaluation(scenario, lease, 2.0, task="y")
+    run_evaluation_lease(scenario, "c", 6.0, task="y")
+
+    assert list_pending(scenario, "x") == {}
+    assert list_results(scenario, "x") + list_results(scenario, "y") == [(1.0, 1), (3.0, 3)]
+
+
+def test_paused_site_without_a_replacement_evaluates_the_versions_that_it_missed():
+    scenario = PanelScenario("a0 b0", evaluation_box_count=2)
+    scenario.set_rules("b", is_paused=True)
+    scenario.publish_versions(3)
+    scenario.set_rules("b")
+    scenario.run_evaluations()
+
+    assert [version.evaluation_count for version in scenario.task.versions] == [2] * 4
+    assert scenario.list_retained() == [3]

@@ -4,7 +4,7 @@ import random
 from itertools import combinations
 
 import pytest
-from support.evaluations import Site, get_result, list_pending
+from support.evaluations import Site, get_result, grant_evaluation, list_pending, send_release
 
 from lomara.core import commands
 from lomara.core.evaluation_means import MEAN_TIMEOUT_SECONDS
@@ -199,3 +199,19 @@ def test_released_means_of_a_version_have_the_same_boxes_or_none_in_common(seed)
     for first, second in combinations(site.released_means, 2):
         if first.version == second.version and get_boxes(first) & get_boxes(second):
             assert get_boxes(first) == get_boxes(second)
+
+
+def test_failing_box_does_not_delay_the_means_of_the_backlog():
+    site = Site(2, "abc")
+    site.submit(evaluation_box_count=3)
+    for _ in range(MAX_FAILURE_COUNT):
+        send_release(site, grant_evaluation(site, "c"), "failed")
+        site.advance(10)
+    for _ in range(2):
+        site.store_sum(*site.hold_updates("ab"))
+        site.publish()
+    site.hold_evaluation("a", 1, version=1)
+    site.hold_evaluation("b", 3, version=1)
+    site.deliver_orders()
+
+    assert get_result(site.task.versions[1]) == (2, 2)

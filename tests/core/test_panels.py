@@ -5,6 +5,7 @@ from support.evaluations import grant_evaluation, list_pending, send_release
 from support.panels import PanelScenario
 
 from lomara.core import panels
+from lomara.core.panels import count_panel_boxes
 from lomara.protocol import link
 from lomara.protocol.box import Evaluation
 
@@ -155,3 +156,11 @@ def test_site_with_min_sum_size_gives_up_no_single_box_to_a_later_site():
     mean = [Evaluation(f"a{index}:1", 10, {"task": {"loss": 1.0}}) for index in range(3)]
     panels.record_evaluation(state, task, task.versions[0], mean)
     assert panels.list_missing_boxes(state, task, task.versions[0]) == ["b0"]
+
+
+def test_task_that_only_evaluates_counts_the_boxes_that_have_finished():
+    scenario = PanelScenario("a0 a1 b0", max_versions=0, evaluation_box_count=3)
+    scenario.busy_boxes = {"a1"}
+    scenario.run_evaluations()
+
+    assert count_panel_boxes(scenario.state, scenario.task) == {"a": 2, "b": 1}

@@ -321,6 +321,10 @@ class Client:
 
     def pull_model(self, task: str, version: VersionSelector = "latest") -> "Model":
         """Download a retained version and check its digest."""
+        if version == "best" and (numbers := self.get_task(task).undecided_versions):
+            logger.warning(
+                "warning: %s: versions %s may be better, and still lack evaluations", task, numbers
+            )
         route = routes.PULL_MODEL
         path = route.format_path(task=task, version=version)
         return self.session.send(

@@ -21,6 +21,7 @@ from lomara.core.demand import (
     refresh_demand,
 )
 from lomara.core.empty_updates import readmit_refused_boxes
+from lomara.core.evaluation_retries import clear_failures
 from lomara.core.evaluations import (
     discard_evaluations,
 )
@@ -280,7 +281,7 @@ def apply_due_changes(context: Context, job: Job) -> None:
     for previous, task in zip(previous_specs, tasks, strict=True):
         if _is_lease_changed(previous, task.spec, _EVALUATION_KEYS):
             discard_evaluations(context, task)
-        task.evaluation_retries.clear()  # The change may repair what made `evaluate` fail.
+        clear_failures(task)  # The change may repair what made `evaluate` fail.
     revoke_unusable_leases(context, job)
     # An observer derives what it knows of a job from the spec that the job had at first.
     context.observer.on_job_removed(job)

@@ -7,12 +7,14 @@ review finds it missing, and its evaluation is leased again.
 from lomara.core.context import Context
 from lomara.core.evaluation_means import can_be_leased, review_means
 from lomara.core.evaluation_retries import (
+    count_version_failures,
     find_boxes_to_replace,
     has_attempts_left,
     is_replacement_due,
 )
 from lomara.core.evaluation_state import OpenEvaluation, PendingEvaluation
 from lomara.core.panels import list_contested_versions, list_missing_boxes, refresh_panel
+from lomara.core.ranking import get_ranking
 from lomara.core.retention import apply_retention, get_version
 from lomara.core.state import ClusterState, Job, Task, Version
 
@@ -39,9 +41,10 @@ def review_evaluations(context: Context, job: Job, accepts_leases: bool) -> None
             apply_retention(context, task)
     if not accepts_leases:
         job.pending_evaluations = {}
-    elif len(tasks) > 1:  # No member's backlog precedes all of another's.
-        for items in job.pending_evaluations.values():
+    for items in job.pending_evaluations.values():
+        if len(tasks) > 1:  # No member's backlog precedes all of another's.
             items.sort(key=lambda item: item.version)
+        items.sort(key=lambda item: item.is_deferred)
     job.evaluation_review_time = _compute_review_time(state, job, tasks, missing_count)
     if added_boxes := [name for name in job.pending_evaluations if name not in previous]:
         context.observer.on_evaluations_added(job, added_boxes)
@@ -73,8 +76,8 @@ def _review_task(context: Context, job: Job, task: Task) -> int:
     required_numbers = _open_required_versions(state, task)
     pending: dict[int, list[str]] = {}  # The boxes that can be leased now, by version.
     closed_numbers, blocked_numbers, missing_count = [], [], 0
-    # A panel is empty while all its sites are paused, which must not end the backlog.
-    awaits_members = not task.panel.members or is_replacement_due(task)
+    panel = task.panel
+    awaits_members = not panel.members or panel.awaits_paused_site or is_replacement_due(task)
     for number in sorted(task.open_evaluations):
         version = get_version(task, number)
         box_names = review_means(context, task, version, _list_awaited_boxes(state, task, version))
@@ -104,11 +107,34 @@ def _review_task(context: Context, job: Job, task: Task) -> int:
         required_numbers.remove(latest.number)
     for number in sorted(pending, key=lambda number: number not in required_numbers):
         for name in pending[number]:
-            retry = task.evaluation_retries.get(name)
-            failure_count = retry.failure_count if retry else 0
-            item = PendingEvaluation(task.spec.name, number, number == latest.number, failure_count)
+            item = _create_pending_evaluation(task, name, number)
             job.pending_evaluations.setdefault(name, []).append(item)
     return missing_count
+
+
+def _create_pending_evaluation(task: Task, box_name: str, number: int) -> PendingEvaluation:
+    retry = task.evaluation_retries.get(box_name)
+    return PendingEvaluation(
+        task.spec.name,
+        number,
+        is_latest=number == task.versions[-1].number,
+        failure_count=retry.failure_count if retry else 0,
+        is_deferred=count_version_failures(task, box_name, number) > 1,
+    )
+
+
+def list_undecided_numbers(state: ClusterState, task: Task) -> list[int]:
+    """Return the versions that further evaluations may prove better than the best one."""
+    if task.spec.best_metric is None:
+        return []
+    panel, ranking = task.panel, get_ranking(task.spec)
+    numbers = set(panel.candidate_numbers)
+    for number in task.open_evaluations:
+        version = get_version(task, number)
+        is_awaited = panel.awaits_paused_site or _list_awaited_boxes(state, task, version)
+        if is_awaited and ranking not in version.lost_rankings:
+            numbers.add(number)
+    return sorted(numbers.difference(panel.candidate_numbers[:1]))
 
 
 def _open_required_versions(state: ClusterState, task: Task) -> set[int]:

@@ -9,6 +9,7 @@ from collections import defaultdict
 
 from lomara.core.context import Context
 from lomara.core.error_counts import record_error
+from lomara.core.evaluation_retries import list_failing_boxes
 from lomara.core.evaluation_state import HeldEvaluation, ReservedMean
 from lomara.core.state import Box, ClusterState, Task, Version
 from lomara.core.strata import RECONNECT_SECONDS, can_evaluate
@@ -77,7 +78,11 @@ def _review_site(
         if item and (name in state.revoked["box"] or item.serial in state.revoked["serial"]):
             del held[name]
     members = tuple(name for name in free_boxes if name in held)
-    if len(members) >= min_sum_size and not _is_member_expected(state, task, free_boxes, held):
+    expected_boxes = free_boxes
+    if version is not task.versions[-1]:  # A failing box's next attempt can be minutes away.
+        failing_boxes = set(list_failing_boxes(task))
+        expected_boxes = [x for x in free_boxes if x in held or x not in failing_boxes]
+    if len(members) >= min_sum_size and not _is_member_expected(state, task, expected_boxes, held):
         version.reserved_means.append(ReservedMean(members))
         free_boxes = [name for name in free_boxes if name not in held]
     usable_boxes = free_boxes if len(free_boxes) >= min_sum_size else []

@@ -34,13 +34,24 @@ def is_replacement_due(task: Task) -> bool:
 
 
 def has_attempts_left(task: Task, box_name: str, number: int) -> bool:
-    """A failing box gets one lease of each new version, unless the task needs it to finish."""
-    retry = task.evaluation_retries.get(box_name)
-    if retry is None or not retry.is_failing:
+    """A failing box gets one lease of each later version, unless the task needs it to finish."""
+    if task.spec.max_versions == 0 and task.status != "finished":
         return True
-    if task.spec.max_versions == 0:
-        return task.status != "finished"
-    return retry.failed_version < number == task.versions[-1].number
+    if count_version_failures(task, box_name, number) >= MAX_FAILURE_COUNT:
+        return False
+    retry = task.evaluation_retries.get(box_name)
+    return retry is None or not retry.is_failing or retry.failed_version < number
+
+
+def count_version_failures(task: Task, box_name: str, number: int) -> int:
+    evaluation = task.open_evaluations.get(number)
+    return evaluation.failure_counts.get(box_name, 0) if evaluation else 0
+
+
+def clear_failures(task: Task) -> None:
+    task.evaluation_retries.clear()
+    for evaluation in task.open_evaluations.values():
+        evaluation.failure_counts.clear()
 
 
 def record_missing_result(
@@ -54,6 +65,8 @@ def record_missing_result(
     delay = min(FIRST_DELAY_SECONDS * 2.0 ** min(retry.attempt_count - 1, 16), MAX_DELAY_SECONDS)
     if error_type is not None:
         retry.failure_count += 1
+        if evaluation := task.open_evaluations.get(lease.base_versions[0]):
+            evaluation.failure_counts[lease.box] = evaluation.failure_counts.get(lease.box, 0) + 1
         error_type = ERROR_PREFIX + error_type.removeprefix(ERROR_PREFIX)
         retry.error_type = error_type[:_MAX_ERROR_TYPE_LENGTH]
         record_error(task, state.boxes[lease.box], retry.error_type, state.time)

@@ -18,6 +18,8 @@ class PendingEvaluation(Record):
     version: int
     is_latest: bool
     failure_count: int  # As in the box's EvaluationRetry.
+    # The box has failed on this version repeatedly, so it evaluates the other versions first.
+    is_deferred: bool = False
 
     @property
     def key(self) -> VersionKey:
@@ -70,3 +72,4 @@ class OpenEvaluation(Struct):
     """The evaluation of a version that may still get results."""
 
     held: dict[str, HeldEvaluation] = {}  # By box name.
+    failure_counts: dict[str, int] = {}  # Of each box's leases of this version.

@@ -94,7 +94,8 @@ def _record_result(
     state, previous_count = context.state, version.evaluation_count
     if not record_evaluation(state, task, version, evaluations):
         return False
-    if previous_count < task.spec.evaluation_box_count <= version.evaluation_count:
+    full_counts = task.spec.evaluation_box_count, len(task.panel.members)
+    if any(previous_count < count <= version.evaluation_count for count in full_counts):
         apply_retention(context, task)  # A client that sees the full count also sees the new best.
     job = state.jobs[task.job]
     if finish_if_complete(state, task, job):

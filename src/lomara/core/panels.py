@@ -13,7 +13,7 @@ from lomara.core.metrics import (
     select_declared_scalars,
 )
 from lomara.core.state import Box, BoxResult, ClusterState, Panel, Task, Version
-from lomara.core.strata import can_evaluate, is_available, select_members
+from lomara.core.strata import can_evaluate, can_evaluate_after_pause, is_available, select_members
 from lomara.protocol.box import Evaluation
 from lomara.protocol.gateways import MAX_HOLD_SECONDS
 from lomara.protocol.values import parse_lease_id
@@ -109,6 +109,9 @@ def refresh_panel(state: ClusterState, task: Task, failed_boxes: Collection[str]
         panel.has_changed |= members != panel.members
         panel.members, panel.box_count = members, task.spec.evaluation_box_count
         panel.selection_time, panel.fleet_size = state.time, len(state.boxes)
+        panel.awaits_paused_site = len(members) < panel.box_count and any(
+            can_evaluate_after_pause(task, box) for box in state.boxes.values()
+        )
         unavailable = _list_unavailable_members(state, task, failed_boxes)
     panel.has_changed |= unavailable != panel.unavailable_members
     panel.unavailable_members = unavailable
@@ -178,3 +181,12 @@ def _remember_missing_metric(panel: Panel, box_name: str) -> None:
     panel.boxes_without_metric[box_name] = None
     if len(panel.boxes_without_metric) > MAX_BOXES_WITHOUT_METRIC:
         del panel.boxes_without_metric[next(iter(panel.boxes_without_metric))]
+
+
+def count_panel_boxes(state: ClusterState, task: Task) -> dict[str, int]:
+    """Count by site. In a task that only evaluates, a box with a result is no longer a member."""
+    sites = dict(task.panel.members)
+    if task.spec.max_versions == 0:
+        boxes = (state.boxes.get(name) for name in task.versions[-1].results)
+        sites |= {box.name: box.site for box in boxes if box}
+    return dict(Counter(sorted(sites.values())))

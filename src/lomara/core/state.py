@@ -263,6 +263,7 @@ class Panel(Struct):
 
     members: dict[str, str] = {}  # The site of each box.
     unavailable_members: list[str] = []  # Offline or failing, and not replaced.
+    awaits_paused_site: bool = False  # It lacks members that a paused site could provide.
     boxes_without_metric: dict[str, None] = {}  # Their last result lacked best_metric.
     revision: int = 0  # Counts the changes of the settings that an evaluation depends on.
     # The time, evaluation_box_count and the number of all boxes when `members` was selected.

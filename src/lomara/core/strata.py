@@ -38,7 +38,7 @@ def can_evaluate(task: Task, box: Box) -> bool:
     )
 
 
-def _can_evaluate_after_pause(task: Task, box: Box) -> bool:
+def can_evaluate_after_pause(task: Task, box: Box) -> bool:
     if box.capacity.datasets or box.declared_capacity is None:
         return False
     capacity = replace(box.capacity, datasets=box.declared_capacity.datasets)
@@ -79,7 +79,7 @@ def _collect_strata(
     finished = task.versions[-1].results if task.spec.max_versions == 0 else {}
     for box in state.boxes.values():
         if not can_evaluate(task, box):
-            if _can_evaluate_after_pause(task, box):
+            if can_evaluate_after_pause(task, box):
                 strata[box.site].absent_count += 1
             continue
         stratum = strata[box.site]

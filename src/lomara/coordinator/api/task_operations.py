@@ -14,9 +14,11 @@ from lomara.coordinator.api.version_operations import describe_version
 from lomara.core.changes import count_earlier_evaluations, ends_evaluation_early, plan_change
 from lomara.core.commands import ChangeTask, SetWeight, SplitJob, TaskAction, UpdateTask
 from lomara.core.demand import get_open_version, is_waiting_for_members
+from lomara.core.evaluation_demand import list_undecided_numbers
 from lomara.core.families import find_affinity, find_rejoinable_job
 from lomara.core.limits import find_dominant_box
 from lomara.core.members import count_member_boxes
+from lomara.core.panels import count_panel_boxes
 from lomara.core.retention import find_best_version
 from lomara.core.rounds import count_open_updates
 from lomara.core.spec_limits import (
@@ -152,8 +154,8 @@ def get_task(call: Call) -> api.TaskDetail:
         changes=task.changes,
         pending_changes=task.pending_changes,
         best_version=best.number if (best := find_best_version(task)) else None,
-        undecided_versions=task.panel.candidate_numbers[1:],
-        panel_site_counts=dict(task.panel.count_members()),
+        undecided_versions=list_undecided_numbers(call.state, task),
+        panel_site_counts=count_panel_boxes(call.state, task),
         privacy=_describe_privacy(task),
         splits=task.splits,
         rejected_boxes=_list_rejected_boxes(job),
