@@ -9,7 +9,9 @@ from deterministic.invariants import validate_state
 from support.stored_state import FORMAT_3_ARCHIVE_PATH, get_frozen_state, replay_format_3_log
 
 from lomara.aggregator.tickets import _decode_payload
+from lomara.core import commands
 from lomara.gateway.held import UpdateRecord
+from lomara.leadership.controller import Controller
 
 
 def convert_job(name):
@@ -47,6 +49,26 @@ def test_held_outlier_does_not_count_toward_a_sites_min_boxes():
     get_frozen_state(log).jobs["outlier"].open_round.min_box_count = 3
 
     assert log.replica.convert_state()[0].jobs["outlier"].open_round.boxes == {"a"}
+
+
+@pytest.mark.parametrize(("min_box_count", "expected_boxes"), [(0, {"a", "c"}), (2, {"a"})])
+def test_recovery_counts_a_held_outlier_as_the_migration_did(min_box_count, expected_boxes):
+    log = replay_format_3_log()
+    get_frozen_state(log).jobs["outlier"].open_round.min_box_count = min_box_count
+    controller = Controller.load(log.create_snapshot())
+    state = controller.state
+    controller.start_epoch(state.epoch + 1, "node0")
+    job = state.jobs["outlier"]
+    job.optimizer_state_id = state.jobs["large"].model_id  # Any blob can be the lost input.
+    state.blobs[job.optimizer_state_id].reference_count += 1
+    controller.apply(commands.SetUnreadableBlobs([job.optimizer_state_id], []))
+
+    controller.apply(commands.RecoverTask("outlier"))
+
+    assert job.optimizer_state_id is None
+    assert (job.sealed_round or job.open_round).boxes == expected_boxes
+    assert job.contributors == {"a", "c"}
+    validate_state(state)
 
 
 def test_ticket_that_a_gateway_stored_gets_a_limit():

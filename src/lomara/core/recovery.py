@@ -206,6 +206,9 @@ def _rebuild_round(context: Context, job: Job, *, keeps_readable_sums: bool) -> 
             continue
         for item in part.sums:
             release_blob(context, item.blob_id)
+    job.contributors &= rebuilt.boxes  # The boxes of the discarded updates may train again.
+    # A migrated outlier has an entry, but its box may not count toward the minimum.
+    rebuilt.boxes &= {box for pending in previous_rounds for box in pending.boxes}
     for name in job.tasks:
         entries = [entry for entry in rebuilt.entries if entry.get_member_weight(name)]
         if empty_boxes := rebuilt.boxes - _get_boxes(entries):
@@ -214,7 +217,6 @@ def _rebuild_round(context: Context, job: Job, *, keeps_readable_sums: bool) -> 
         rebuilt.open_time = previous_rounds[0].open_time
         rebuilt.min_box_count = max(item.min_box_count for item in previous_rounds)
     job.sealed_round, job.open_round = None, rebuilt
-    job.contributors &= rebuilt.boxes  # The boxes of the discarded updates may train again.
 
 
 def _append_part(target: Round, part: _RoundPart) -> None:
