@@ -10,11 +10,11 @@ from pathlib import Path
 
 import msgspec
 import pytest
+from support.stored_state import assert_contains
 
 from lomara.core.access_record import ACCESS_RECORD_FILE_NAME
 from lomara.deployment.backup import restore_backup
 from lomara.deployment.initialize import create_cluster, plan_nodes
-from lomara.leadership.formats import decode_snapshot
 from lomara.protocol.errors import LomaraError
 from lomara.storage.blob_store import BlobStore
 
@@ -39,10 +39,12 @@ def test_backup_and_access_records_open_whole(directory, tmp_path):
 
     state = restore_backup(tmp_path / "backup", directory)
 
-    stored = msgspec.Raw((tmp_path / "expected.msgpack").read_bytes())
-    expected, _ = decode_snapshot(b"\2" + msgspec.msgpack.encode((stored, b"")))
-    for name in msgspec.msgpack.decode(stored):
-        assert getattr(state, name) == getattr(expected, name)
+    expected = msgspec.msgpack.decode((tmp_path / "expected.msgpack").read_bytes())
+    job = expected["jobs"]["xray"]
+    # Log format 4 has none of these fields.
+    del job["evaluation_count"], job["pending_split"], job["magnitudes"]
+    del job["open_round"]["held_sums"], job["open_round"]["integer_changes"]
+    assert_contains(state, expected)
     assert state.revoked["user"] == ["leaver", "maya"]
     assert len(state.blobs) == 2
     for blob in state.blobs.values():

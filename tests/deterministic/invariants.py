@@ -5,7 +5,7 @@ from collections import Counter
 from lomara.core.demand import compute_demand
 from lomara.core.limits import MAX_REJECTION_COUNT
 from lomara.core.norm_sample import MAX_SAMPLE_SIZE
-from lomara.core.state import ClusterState
+from lomara.core.state import ClusterState, Job
 
 
 def validate_state(state: ClusterState) -> None:
@@ -74,8 +74,22 @@ def _validate_jobs(state: ClusterState) -> None:
             assert [item.start_index for item in current.sums] == ends[:-1]
         assert len(job.norms.boxes) <= MAX_SAMPLE_SIZE
         assert len(job.norm_rejections) <= MAX_REJECTION_COUNT
+        _validate_staleness(state, job)
         if job.sealed_round:
             assert job.sealed_round.box_count >= job.spec.min_updates
+            assert job.sealed_round.box_count >= job.sealed_round.min_box_count
+            assert job.sealed_round.total_weight > 0
+
+
+def _validate_staleness(state: ClusterState, job: Job) -> None:
+    """Check each entry's base_version, which identifies its update, against its staleness."""
+    latest_version = state.tasks[job.tasks[0]].versions[-1].number
+    for index, current in enumerate(filter(None, (job.sealed_round, job.open_round))):
+        for entry in current.entries:
+            assert 0 <= entry.base_version <= latest_version
+            # A recovery or restore joins both rounds, and each entry keeps its staleness.
+            previous_version = entry.base_version + entry.staleness
+            assert latest_version + index <= previous_version <= latest_version + 1
 
 
 def _validate_references(state: ClusterState) -> None:

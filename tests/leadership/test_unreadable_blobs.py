@@ -1,7 +1,13 @@
 """The leader stops leasing a task whose model no live node can read."""
 
-from support.leader import MODEL_ID, Leader
+from unittest import mock
 
+import pytest
+from support.leader import MODEL_ID, Leader
+from support.scenario import WORKER, Scenario
+
+from lomara.core import commands
+from lomara.leadership.unreadable_blobs import UnreadableBlobMonitor
 from lomara.protocol import link
 
 
@@ -48,3 +54,34 @@ def test_corrupt_copies_are_unreadable_until_one_is_verified():
     leader.collect_orders(link.GrantLeases, 1)
 
     assert not leader.controller.state.unreadable_blob_ids
+
+
+@pytest.mark.parametrize("is_sealed", [False, True])
+def test_task_continues_without_the_inputs_that_its_backup_lacks(is_sealed):
+    """`lomara restore --accept-missing-blobs` leaves these blobs without a copy."""
+    scenario = Scenario()
+    scenario.submit()
+    scenario.upload(scenario.grant("a"))
+    scenario.advance(60)
+    report = scenario.create_aggregation_report()
+    report.optimizer_state = scenario.create_blob()
+    scenario.report(report)
+    scenario.upload(scenario.grant("a"))
+    state, job = scenario.state, scenario.get_job()
+    for blob_id in (job.optimizer_state_id, job.open_round.sums[0].blob_id):
+        state.blobs[blob_id].copies = {}
+    scenario.advance(60 if is_sealed else 1)
+    worker_info = state.workers[WORKER].info
+    scenario.apply(commands.RestoreBackup(7))
+    scenario.apply(commands.StartSession(worker_info, "session"))
+    scenario.join("a")
+
+    monitor = UnreadableBlobMonitor(state, mock.Mock(has_disk_failed=lambda _: False))
+    for command in monitor.generate_commands():
+        scenario.apply(command)
+    assert job.demand == "none"
+    scenario.apply(commands.RecoverTask("task"))
+
+    assert job.optimizer_state_id is None
+    scenario.upload(lease := scenario.grant("a"))
+    assert scenario.publish() == [lease]
