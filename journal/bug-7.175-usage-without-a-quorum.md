@@ -7,4 +7,5 @@
 - **Rejected:** The wall clocks alone would charge clock errors, and the whole outage for a lease that ended during it. The box's timings alone would let any box charge a tenant without bound. Advancing cluster time by the wall clock would let a wrong clock expire leases.
 - **Wrong guess:** That the box's timings lack the time for which it waited for the cluster. `train_seconds` does, but the three phases together cover the lease.
 - **Limit:** A release is dropped while its box is disconnected, and a Hello has no times. So a lease that ends then counts none of the outage, as for a box that vanished. A step under 2 s is committed only once such steps add up to that.
+- **A wrong test:** It took `online_box_count` for proof of the reconnection, which a killed worker's session also satisfies. One run counted 0.7 of 11.1 s, as that limit predicts. The test now waits for the box's Welcome, and the limit has an expected failure.
 - **Tests:** `core/test_usage.py::test_lease_that_trains_through_a_loss_of_the_quorum_is_counted_in_full` and the two after it; `faults/test_usage_outage.py` on real processes.

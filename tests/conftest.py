@@ -24,6 +24,11 @@ def pytest_xdist_auto_num_workers(config: pytest.Config) -> int:
     return max(min_worker_count, core_count // CORES_PER_TEST_WORKER)
 
 
+def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
+    """Start with the longest files, each of which occupies one worker."""
+    items.sort(key=lambda item: item.path.parent.name != "deterministic")
+
+
 @pytest.fixture(autouse=True)
 def forbid_scheduler_failures(caplog: pytest.LogCaptureFixture) -> Iterator[None]:
     """A controller survives an exception in its planning, which must still fail the test."""

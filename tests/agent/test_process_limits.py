@@ -298,6 +298,7 @@ async def test_hung_and_slow_imports_share_one_process_with_leases(worker, tmp_p
         await pool.close()
 
 
+@pytest.mark.slow  # Its time slice of 0.2 s needs an idle core.
 async def test_hung_check_backs_off_after_it_has_delayed_a_lease(tmp_path, monkeypatch):
     monkeypatch.setattr("lomara.agent.site.pool._CHECK_TIME_SLICE_SECONDS", 0.2)
     monkeypatch.setattr("lomara.agent.site.pool._MAX_EXEMPT_CHECK_BYTES", 0)

@@ -128,6 +128,18 @@ def test_outage_counts_as_far_as_both_the_box_and_the_wall_clock_show_it(
     assert get_usage(scenario.state) == {("2026-12", "site"): (expected_seconds, 0, 100, 100)}
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="7.175")
+def test_lease_that_uploads_before_its_box_reconnects_counts_the_outage(scenario):
+    scenario.submit()
+    lease = scenario.grant("a")
+    scenario.advance(10)
+    scenario.apply(commands.SetWallTime(scenario.state.wall_time + 30))
+    scenario.advance(5)
+    join_box(scenario, "a", uploaded=[lease])
+
+    assert get_usage(scenario.state)["2026-12", "site"][0] == 45
+
+
 def test_outage_counts_no_time_beyond_the_deadline(scenario):
     scenario.submit()
     lease = scenario.state.boxes["a"].leases[scenario.grant("a")]

@@ -22,14 +22,15 @@ async def test_usage_includes_the_time_without_a_quorum(start_cluster, reports_t
     async with contextlib.AsyncExitStack() as stack:
         client = stack.enter_context(cluster.create_client())
         submit_task(client, min_updates=2)
-        await start_box(stack, cluster, "sim-0", 1000.0, host)
+        box = await start_box(stack, cluster, "sim-0", 1000.0, host)
         await wait_until(lambda: host.is_training)
         start_time = time.monotonic()
         await injector.start_fault("kill", cluster.node_names)
         await asyncio.sleep(OUTAGE_SECONDS)
         injector.end_fault("kill", cluster.node_names)
         await asyncio.to_thread(cluster.wait_until_ready)
-        await wait_until(lambda: client.get_status().online_box_count == 1)
+        # The status counts the box as online until its old worker's session ends.
+        await wait_until(box.connected.is_set)
         host.may_upload.set()
         await wait_until(lambda: host.outcomes)
         expected_seconds = time.monotonic() - start_time

@@ -136,10 +136,18 @@ def test_change_of_an_integer_table_by_one_box_enters_the_mean(client):
     assert wait_for_steps(client, "histogram") == [10] * 2
 
 
+@pytest.mark.slow
 def test_rounding_error_of_a_rejected_update_enters_no_later_version(client):
     config = create_config((0.01, 0.01, 100.1), jump_version=1, c_jump=0.01 / 100.1)
-    spec = create_spec("residual", config=config, encoding="bfloat16", **TWO_OF_THREE)
-    client.submit_task(spec, ZERO_MODEL)
+    keys = TWO_OF_THREE | {"max_versions": None, "retain_versions": 100, "encoding": "bfloat16"}
+    client.submit_task(create_spec("residual", config=config, **keys), ZERO_MODEL)
 
-    assert wait_for_steps(client, "residual") == pytest.approx([0.01] * 3, rel=0.01)
-    assert client.get_task("residual").site_update_counts["c"] > 0
+    # The backoff after its rejection decides which version has the next update of c.
+    wait_until(lambda: client.get_task("residual").site_update_counts.get("c"))
+    last_version = client.get_version("residual").number + 2
+    wait_until(lambda: client.get_version("residual").number >= last_version)
+    client.cancel_task("residual")
+
+    steps = wait_for_steps(client, "residual")
+    assert len(steps) >= last_version
+    assert steps == pytest.approx([0.01] * len(steps), rel=0.01)
