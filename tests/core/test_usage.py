@@ -20,9 +20,9 @@ from lomara.protocol.box import Capacity, Hello, PrivacyRules, Release
 START_TIME = datetime(2026, 12, 31, 23, 58, tzinfo=UTC).timestamp()
 
 
-def join_box(scenario, box, site="site", running=(), **keys):
+def join_box(scenario, box, site="site", running=(), uploaded=(), **keys):
     capacity = Capacity(2, 4.0, 10.0, 50.0, ("data",), ("trainer",), None, 1, **keys)
-    scenario.report(link.BoxJoined(1, Hello(1, box, site, capacity, list(running), [])))
+    scenario.report(link.BoxJoined(1, Hello(1, box, site, capacity, list(running), list(uploaded))))
 
 
 @pytest.fixture
