@@ -94,6 +94,13 @@ def test_copy_of_a_state_dict_has_no_order_either(copy_tensors):
         list(copy_tensors(create_model().to_state_dict()).values())
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="7.200")
+def test_positions_from_the_keys_need_a_declared_order():
+    model = create_model()
+    with pytest.raises(LomaraError, match="`tensor_order`"):
+        _encoder, _decoder = (model[name] for name in model)
+
+
 def test_single_tensor_needs_no_order():
     (array,) = create_model("a").values()
 
