@@ -64,6 +64,11 @@ GATEWAY_FAULTS = [
     ("change", "momentum"),
     ("kill", "all"),
 ]
+ZONE_FAULTS = [
+    (action, target)
+    for action in ("wipe", "wipe", "rollback", "partition", "pause")
+    for target in ("leader_zone", "follower_zone")
+]
 SITE_FAULTS = [fault for fault in GATEWAY_FAULTS if fault[0] not in ("resubmit", "change")]
 CONGESTED_GATEWAY = {"memory_budget_mb": 5, "link_bytes_per_second": 1e6}
 # A restore ends the private task, so it comes last.
@@ -156,6 +161,26 @@ def create_scenarios(seed: int) -> dict[str, Scenario]:
                 create_spec("short", "pathology", 2, weight=4.0),
             ],
             capacity=FULL_CAPACITY,
+            seed=seed,
+        ),
+        "zones": Scenario(
+            [
+                ("relabel", "node0=a node1=b node2=c node3=a node4=b node5=c"),
+                *shuffle_faults(ZONE_FAULTS),
+                ("restore", ""),
+                ("wipe", "leader_zone"),
+            ],
+            aggregator_count=6,
+            box_count=6,
+            gateways={"east": SitePlan(8, gateway_count=1)},
+            **learning,
+        ),
+        "uneven_zones": Scenario(
+            shuffle_faults(ZONE_FAULTS),
+            coordinator_count=5,
+            aggregator_count=7,
+            zones="aaaabbc",
+            behaviour_weights=BEHAVIOUR_WEIGHTS | {"any_worker": 30},
             seed=seed,
         ),
         "three": Scenario(faults, coordinator_count=3, seed=seed),

@@ -118,7 +118,19 @@ async def interrupt_rejoin(session: Session, action: str) -> None:
             await session.wait_for_progress(excluded_nodes=[learner, *leader])
 
 
+async def relabel_nodes(session: Session, assignments: str) -> None:
+    directory = session.injector.cluster.directory.path
+    await _run_command("cluster", "relabel", *assignments.split(), "--directory", directory)
+
+    async def has_new_zones() -> bool:
+        nodes = (await session.api.get_json("/v1/status"))["nodes"]
+        return {f"{node['name']}={node['zone']}" for node in nodes} >= set(assignments.split())
+
+    await wait_until(f"the status shows {assignments}", has_new_zones)
+
+
 OPERATIONS = {
+    "relabel": relabel_nodes,
     "restore": restore_backup,
     "resubmit": resubmit_task,
     "change": change_task,

@@ -34,7 +34,7 @@ from independent.gateways import (
 )
 from independent.operations import OPERATIONS
 from independent.record import Fault, Json, Read, Record
-from independent.session import Session, list_coordinators
+from independent.session import RECOVERY_TIMEOUT_SECONDS, Session, list_coordinators
 from lomara.simulation.faults.injector import FaultInjector
 
 # docs/architecture.md: a node's inventory is compared when it connects, not before.
@@ -127,8 +127,8 @@ def create_agent_specs() -> list[Json]:
 @dataclass
 class Scenario:
     # (action, target). A target is "leader", "follower", "minority" (with the leader), "all",
-    # "rejoining", "aggregator" (the busiest), "gateway" (each site's busiest), "gateways", or one
-    # of AGGREGATION_BREAKPOINTS: the node that next reaches it.
+    # "rejoining", "aggregator" (the busiest), "gateway" (each site's busiest), "gateways",
+    # "leader_zone", "follower_zone", or one of AGGREGATION_BREAKPOINTS: the node that next reaches it.
     # The target of one of OPERATIONS is its argument.
     faults: Sequence[tuple[str, str]]
     fault_seconds: tuple[float, float] = (1.0, 7.0)
@@ -136,6 +136,7 @@ class Scenario:
     coordinator_count: int = 3
     aggregator_count: int | None = None  # None: only the coordinators.
     has_separate_coordinators: bool = False
+    zones: Sequence[str] = ()  # Of each node.
     memory_budget_mb: int | None = None  # A small one makes uploads use the spool's files.
     box_count: int = 12  # At the site without a gateway.
     gateways: dict[str, SitePlan] = field(default_factory=dict)  # By site.
@@ -158,6 +159,7 @@ def run_scenario(scenario: Scenario, directory: Path) -> Record:
             aggregator_count=scenario.aggregator_count,
             separate_aggregators=scenario.has_separate_coordinators,
             proxy_aggregators=True,
+            zones=scenario.zones,
         ) as injector,
     ):
         if scenario.memory_budget_mb:
@@ -251,11 +253,14 @@ async def _inject_faults(scenario: Scenario, session: Session) -> None:
             await OPERATIONS[action](session, target)
         else:
             await _run_fault(session, action, target, generator.uniform(*scenario.fault_seconds))
+        if target.endswith("_zone"):
+            continue  # _select_zone waits only for the status that an operator would read.
         await session.wait_for_repair()
         if action in ("wipe", "rollback"):
             await asyncio.sleep(INVENTORY_DELAY_SECONDS)
             await session.wait_for_repair()
         await asyncio.sleep(max(0, next_time - time.monotonic()))
+    await session.wait_for_repair()
     await session.wait_for_progress()
 
 
@@ -272,12 +277,27 @@ async def _run_fault(session: Session, action: str, target: str, seconds: float)
         session.record.faults.append(Fault(action, nodes, start_time, time.monotonic()))
 
 
+async def _select_zone(session: Session, *, has_leader: bool) -> tuple[str, ...]:
+    """Return the nodes of a zone, as soon as the status says that the cluster can lose it."""
+    previous_nodes = [fault.nodes for fault in session.record.faults]
+    async with asyncio.timeout(RECOVERY_TIMEOUT_SECONDS):
+        while True:
+            status = await session.api.get_json("/v1/status")
+            zones = [x for x in status["zones"] if (status["leader"] in x["nodes"]) == has_leader]
+            zones.sort(key=lambda zone: previous_nodes.count(tuple(zone["nodes"])))
+            if zones and zones[0]["can_be_lost"]:
+                return tuple(zones[0]["nodes"])
+            await asyncio.sleep(0.05)
+
+
 async def _select_nodes(session: Session, target: str) -> tuple[str, ...]:
     injector = session.injector
     if target == "all":
         return tuple(injector.cluster.node_names)
     if target in AGGREGATION_BREAKPOINTS:
         return (await stop_at_breakpoint(injector, target),)
+    if target in ("leader_zone", "follower_zone"):
+        return await _select_zone(session, has_leader=target == "leader_zone")
     if target == "rejoining":
         return (await start_rejoin(injector),)
     if target == "gateways":

@@ -104,6 +104,7 @@ class Session:
                 status["leader"] is not None
                 and all(member and member.state == "voter" for member in members)
                 and status["under_replicated_blob_count"] == 0
+                and not status.get("unspread_blob_count")
                 and status["online_box_count"] == self.record.box_count
                 and all(
                     node["role"] in ("leader", "follower", "aggregator")
