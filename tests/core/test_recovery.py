@@ -7,7 +7,7 @@ from support.scenario import FAMILY, WORKER, Scenario
 
 from lomara.core import commands
 from lomara.core.recovery import plan_recovery
-from lomara.core.retention import find_best_version
+from lomara.core.retention import find_best_version, get_retained_version
 from lomara.protocol import link
 from lomara.protocol.box import CLIPPING_FEATURE
 from lomara.protocol.errors import LomaraError
@@ -337,3 +337,28 @@ def test_lost_version_stops_being_the_best(scenario):
     recover_task(scenario)
 
     assert find_best_version(task).number == 1
+
+
+def test_error_for_a_discarded_version_names_the_recovery(scenario):
+    scenario.submit()
+    publish_with_optimizer_state(scenario)
+    lose_blobs(scenario, get_model_id(scenario, 1))
+
+    recover_task(scenario)
+
+    with pytest.raises(LomaraError, match="a recovery continued from version 0"):
+        get_retained_version(scenario.state.tasks["task"], 1)
+
+
+@pytest.mark.xfail(strict=True, reason="a recovery keeps the lost versions before its model")
+def test_recovered_task_references_no_lost_blob(scenario):
+    """While it does, every backup is incomplete."""
+    scenario.submit()
+    for _ in range(2):
+        publish_with_optimizer_state(scenario)
+    blob_ids = [get_model_id(scenario, 0), get_model_id(scenario, 2)]
+    lose_blobs(scenario, *blob_ids)
+
+    recover_task(scenario)
+
+    assert scenario.state.blobs.keys().isdisjoint(blob_ids)

@@ -38,9 +38,16 @@ def get_retained_version(task: Task, number: int) -> Version:
         raise LomaraError(
             "not_found",
             f"version {number} of task {task.spec.name!r} was deleted: "
-            f"retain_versions={task.spec.retain_versions}",
+            f"{_describe_deletion(task, number)}",
         )
     return version
+
+
+def _describe_deletion(task: Task, number: int) -> str:
+    for version in task.versions:
+        if version.restored_from is not None and version.restored_from < number < version.number:
+            return f"a recovery continued from version {version.restored_from}"
+    return f"retain_versions={task.spec.retain_versions}"
 
 
 def _list_retained_versions(task: Task) -> list[Version]:
