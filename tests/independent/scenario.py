@@ -128,7 +128,8 @@ def create_agent_specs() -> list[Json]:
 class Scenario:
     # (action, target). A target is "leader", "follower", "minority" (with the leader), "all",
     # "rejoining", "aggregator" (the busiest), "gateway" (each site's busiest), "gateways",
-    # "leader_zone", "follower_zone", or one of AGGREGATION_BREAKPOINTS: the node that next reaches it.
+    # "leader_zone", "follower_zone", or one of AGGREGATION_BREAKPOINTS: the node that next
+    # reaches it.
     # The target of one of OPERATIONS is its argument.
     faults: Sequence[tuple[str, str]]
     fault_seconds: tuple[float, float] = (1.0, 7.0)
