@@ -252,3 +252,15 @@ def test_partial_version_does_not_decide_between_two_complete_ones():
 
     assert scenario.get_best() != 2
     assert 0 in scenario.list_retained()
+
+
+def test_version_that_awaits_a_paused_site_has_not_lost():
+    scenario = PanelScenario("a0 b0", [10, 7, 8, 9], evaluation_box_count=2)
+    scenario.overrides = {("b0", 1): 50}
+    scenario.run_evaluations()
+    scenario.set_rules("b", is_paused=True)
+    scenario.publish_versions(3)
+    scenario.set_rules("b")
+    scenario.run_evaluations()
+
+    assert scenario.get_best() == 2

@@ -86,7 +86,7 @@ class _Comparator:
         if not ranking.uses_evaluation:
             return True
         awaited = self._get_awaited_members(version)
-        if awaited and is_open(self._task, version):
+        if (awaited or self._task.panel.awaits_paused_site) and is_open(self._task, version):
             return False
         if not self._get_awaited_members(rival) <= awaited:
             return False
