@@ -1,6 +1,6 @@
 # Open bugs
 
-`bug-ID-*.md` has each bug's details. Tests are under `tests/`, and are strict xfails in at least one case.
+`bugs/bug-ID-*.md` has each bug's details. Tests are under `tests/`, and are strict xfails in at least one case.
 "Yes" means that a fix of the open part was built and failed. "On paper" means that designs were rejected by reasoning,
 and "Proof" that the journal shows two cases that no rule can tell apart, or a bound.
 

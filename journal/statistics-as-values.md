@@ -37,7 +37,7 @@ the rounding error of an old, large delta to a new value. Agents keep none for s
 
 ## Declared variances
 
-The inference from a positional model's values ([K6](bug-K6-guessed-variances.md)) is deleted. A candidate is a non-negative
+The inference from a positional model's values ([K6](bugs/bug-K6-guessed-variances.md)) is deleted. A candidate is a non-negative
 vector after another of its size. Asking about every non-negative vector would refuse a plain network whose one output bias
 happens to be positive. The released rule for tensors in `buffer_tensors` stays as the key's default, since named models rely on it.
 

@@ -82,6 +82,6 @@ backoff, which a rise that admits its norm ends at once.
 
 ## What no rule can decide
 
-An honest box can send the bytes of any faulty one: see [K5](bug-K5-honest-box-is-outlier.md), [K7](bug-K7-false-sample-count.md),
-[K24](bug-K24-integer-corruption.md) and [7.184](bug-7.184-mask-hides-outliers.md). The comparisons of sample counts and of integer changes were such
+An honest box can send the bytes of any faulty one: see [K5](bugs/bug-K5-honest-box-is-outlier.md), [K7](bugs/bug-K7-false-sample-count.md),
+[K24](bugs/bug-K24-integer-corruption.md) and [7.184](bugs/bug-7.184-mask-hides-outliers.md). The comparisons of sample counts and of integer changes were such
 guesses, and are deleted. A box beyond the limit gets an error that names the key.

@@ -8,5 +8,5 @@
   ignores a record without sites.
 - **Measured.** A real cluster that 92ef98a had stopped started with this code, with its task and its bundle, and with
   the deletion applied.
-- **Tests.** `core/test_atomic_commands.py` and the [command sequences](command-sequences.md).
+- **Tests.** `core/test_atomic_commands.py` and the [command sequences](../command-sequences.md).
 - **Cost.** None.

@@ -7,7 +7,7 @@ So did a lease that stayed open during those revocations, and one whose box's re
 
 **Cause.** A box's record listed only its last 64 rejections, and everything older counted as rejected.
 
-**Fix.** `core/receipts.py` archives the last 16 runs of acknowledged leases that leave the record, by box name. Failures
+**Fix.** `core/boxes/receipts.py` archives the last 16 runs of acknowledged leases that leave the record, by box name. Failures
 alone displace none. Bounded state cannot tell every sequence of answers apart, so an older lease gets `no_answer` with
 `is_forgotten`, or an error on a bulk connection. Neither decides anything. The answers that format 2 dropped are
 forgotten likewise.

@@ -1,6 +1,6 @@
 # K34 A coordinator that is not yet upgraded can exit
 
-Closed: [mixed clusters are refused](log-format-4.md#mixed-clusters). Recorded by the developers, who are models.
+Closed: [mixed clusters are refused](../log-format-4.md#mixed-clusters). Recorded by the developers, who are models.
 
 - **Symptom.** With one of three coordinators upgraded from 92ef98a, the other two coordinator processes were paused for
   3 s. The upgraded one led, and after it was killed no version appeared for 40 s, when the run ended.

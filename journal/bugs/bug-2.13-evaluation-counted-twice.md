@@ -4,7 +4,7 @@
 - **Symptom.** A box whose training failed or was restarted evaluated the version again with each lease. So
   did a box after `cancel` and `resume`. The mean and `best` were wrong.
 - **Cause.** Evaluations were counted, and no record named their boxes.
-- **Fix.** Each version has `evaluating_boxes` and `evaluated_boxes` (`core/evaluations.py`). Demand derives
+- **Fix.** Each version has `evaluating_boxes` and `evaluated_boxes` (`core/evaluations/results.py`). Demand derives
   from them, and a box in the second set is not counted again. The set is cleared once no evaluation can
   arrive. `add_evaluation` takes several boxes, for a gateway's pooled report. Format 2 stored no names, so
   the upgrade excludes the boxes that it knows to be past the latest version. A box whose lease failed before

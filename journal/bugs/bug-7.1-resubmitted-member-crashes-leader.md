@@ -1,6 +1,6 @@
 # 7.1 and 7.36: resubmitting a deleted member crashed the leader
 
-- **Found by** the [command sequences](command-sequences.md), which a model wrote.
+- **Found by** the [command sequences](../command-sequences.md), which a model wrote.
   The core tester, a model, found it on real processes as 7.36. That script passes with the fix.
 - **Symptom.** A member of a family without updates was deleted and submitted again while a merged lease ran.
   `SubmitTask` raised `KeyError`, which ends the term.

@@ -5,7 +5,7 @@
   only the leader stopped the tasks routed to it.
 - **Cause.** A leader led for as long as it could append, and a worker got leases for as long as it sent heartbeats.
 - **Fix.** A leader with fewer than f+1 usable aggregator nodes asks the followers which nodes request a link from
-  them, and resigns after 5 s if those would suffice (`coordinator/isolation.py`). Resigning on silence alone was
+  them, and resigns after 5 s if those would suffice (`coordinator/replication/isolation.py`). Resigning on silence alone was
   rejected, because it would elect leaders endlessly while the aggregators are down. A worker whose stores keep
   failing says so in its heartbeats until a probe succeeds; the leader moves its leases and aggregations
   (`leadership/health.py`), and the worker gives up the updates that it cannot store.

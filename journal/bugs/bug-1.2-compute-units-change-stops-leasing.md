@@ -6,5 +6,5 @@
   decision, which ended every plan at the same box.
 - **Fix.** A held lease is packed with its own units. A refused decision skips only its box, and counts in
   `lomara_scheduler_failures_total`. A failed split decision or aggregation order skips only its job.
-- **Tests.** `leadership/test_fault_containment.py` and the [command sequences](command-sequences.md).
+- **Tests.** `leadership/test_fault_containment.py` and the [command sequences](../command-sequences.md).
 - **Cost.** None.

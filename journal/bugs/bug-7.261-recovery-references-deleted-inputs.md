@@ -7,5 +7,5 @@
   state still references them.
 - **First fix.** Once every holder had reported such a blob missing, the state machine discarded the whole round or the optimizer
   state. A round with a later receipt still stalled, and so did a task whose latest model was deleted.
-- **Fix.** `lomara task recover` replaced that rule: see [task-recovery.md](task-recovery.md).
+- **Fix.** `lomara task recover` replaced that rule: see [task-recovery.md](../task-recovery.md).
 - **Tests.** `tests/core/test_recovery.py`.

@@ -7,7 +7,7 @@
 - **Cause.** The validation ignored the open round, and `can_publish` ignored the changes that wait for a
   sealed round.
 - **Fix.** Such a change is a `conflict` that names the lowest possible value. Under the minimum it is
-  accepted, with a warning. `core/demand.py:get_open_limit` includes the waiting changes, so the seal revokes
+  accepted, with a warning. `core/jobs/demand.py:get_open_limit` includes the waiting changes, so the seal revokes
   the leases before any receipt. `max_staleness` had the same mistake and has the same fix. A lease from
   before a split is revoked as soon as one of its tasks can publish no more, because its receipt would stand
   for that task too.

@@ -10,5 +10,5 @@
   the record of what a site had run.
 - **Measured.** The tester's script also reports the other tenant's own lease when that one is moved. Restricted to
   the merged leases, it shows the bug on 92ef98a and not with the fix.
-- **Tests.** `core/test_lease_identity.py` and the [command sequences](command-sequences.md).
+- **Tests.** `core/test_lease_identity.py` and the [command sequences](../command-sequences.md).
 - **Cost.** None.

@@ -5,7 +5,7 @@
   change of `evaluation_box_count` or `best_metric` deleted it at once.
 - **Cause.** Retention kept only the version that ranked first at that moment, by provisional means and by the
   current spec.
-- **Fix.** `core/ranking.py:list_best_numbers` also retains each version that can still receive an evaluation,
+- **Fix.** `core/evaluations/ranking.py:list_best_numbers` also retains each version that can still receive an evaluation,
   the best of the final ones, and the best of the complete ones. It does so for the last 10 rankings that the
   task had or has scheduled. Only the removal of `best_metric` releases them.
 - **Tests.** In `tests/core/test_evaluations.py`: `test_partial_evaluation_does_not_delete_the_best_model`,

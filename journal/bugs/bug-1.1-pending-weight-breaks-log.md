@@ -5,7 +5,7 @@
   replay batch`. After the leader's restart no coordinator started.
 - **Cause.** `apply_due_changes` validated the patch again and raised in the middle of a publication.
   `Controller.apply` took that for a refusal, so the leader kept the new version and did not log the frame of reports.
-- **Fix.** `protocol/patches.py:apply_change` ignores an accepted change's `weight`. The SDK's `compare_specs` had the
+- **Fix.** `protocol/merge_patches.py:apply_change` ignores an accepted change's `weight`. The SDK's `compare_specs` had the
   same mistake. An error in a command that has no refusal now ends the term.
 - **Clusters that had stopped.** `core/log_repair.py` infers the missing publication from the first command that
   depends on it: a gap in a worker's sequence, a refused command, or a sum on an unknown model. It then takes logged
@@ -26,5 +26,5 @@
 - **Rejected.** Looking ahead in the log would place the publication exactly, but a replica that follows a live leader
   cannot, so replicas would differ.
 - **Tests.** `core/test_atomic_commands.py`, `leadership/test_fault_containment.py`,
-  `compatibility/test_stored_incomplete_logs.py` and the [command sequences](command-sequences.md).
+  `compatibility/test_stored_incomplete_logs.py` and the [command sequences](../command-sequences.md).
 - **Cost.** Two modules that only logs of format 2 need.
