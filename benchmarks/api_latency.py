@@ -33,12 +33,12 @@ from api.cluster import (
 )
 from playwright.async_api import async_playwright
 
-from lomara.coordinator import driver, snapshots
-from lomara.coordinator.dashboard import history
+from lomara.coordinator.dashboard import recent_shares
 from lomara.coordinator.dashboard.proxy import serve_dashboard
-from lomara.core.requests import MAX_AUDIT_ENTRY_COUNT
-from lomara.core.retention import MAX_VERSION_RECORD_COUNT
+from lomara.coordinator.replication import driver, snapshots
+from lomara.core.cluster.requests import MAX_AUDIT_ENTRY_COUNT
 from lomara.core.state import AuditEntry, Mean, StoredBlob
+from lomara.core.tasks.retention import MAX_VERSION_RECORD_COUNT
 from lomara.leadership.controller import Controller
 from lomara.protocol import routes
 from lomara.protocol.enrolment import decode_site_token
@@ -92,9 +92,11 @@ async def start_synthetic_cluster(box_count, task_count):
 
 
 def fill_share_histories(controller):
-    sample = history.create_sample(controller)
-    for recorder in [item for item in gc.get_objects() if type(item) is history.ShareRecorder]:
-        for _ in range(history.MAX_SAMPLE_COUNT):
+    sample = recent_shares.create_sample(controller)
+    for recorder in [
+        item for item in gc.get_objects() if type(item) is recent_shares.ShareRecorder
+    ]:
+        for _ in range(recent_shares.MAX_SAMPLE_COUNT):
             recorder.record_sample(sample)
 
 

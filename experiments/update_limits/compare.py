@@ -14,7 +14,7 @@ import torch
 from sklearn.datasets import load_digits
 from torch import nn
 
-from lomara.core.limits import INITIAL_CHANGE_PER_PARAMETER, MODEL_NORM_FRACTION
+from lomara.core.updates.limits import INITIAL_CHANGE_PER_PARAMETER, MODEL_NORM_FRACTION
 from lomara.protocol.limits import DEFAULT_MAX_NORM_RATIO, MAX_SAMPLE_ALLOWANCE
 
 BOX_COUNT = 12

@@ -8,7 +8,7 @@ from core.test_lease_states import plan_orders
 from core.test_state_machine import FAMILY, Scenario
 
 from lomara.aggregator.rounds import RoundAggregator
-from lomara.core.leases import find_lease
+from lomara.core.leases.lifecycle import find_lease
 from lomara.protocol.link import ComposeJob
 from lomara.protocol.tensors import get_update_layout, parse_layout, serialize_tensors
 

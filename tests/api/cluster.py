@@ -20,8 +20,8 @@ from support.waiting import wait_until_async
 from lomara.config import NodeSpec, load_node_config
 from lomara.consensus.log import LeadershipLost, LogTail
 from lomara.coordinator.api.routes import add_routes
-from lomara.coordinator.driver import Driver
-from lomara.coordinator.link_handler import handle_link
+from lomara.coordinator.links.handler import handle_link
+from lomara.coordinator.replication.driver import Driver
 from lomara.deployment.initialize import create_cluster
 from lomara.protocol import link, routes
 from lomara.protocol.box import Capacity, Hello, Release

@@ -3,8 +3,8 @@ import math
 import pytest
 
 from api.cluster import start_api_cluster
-from lomara.coordinator import driver
 from lomara.coordinator.api import arrivals, local_handlers
+from lomara.coordinator.replication import driver
 
 
 @pytest.fixture

@@ -9,8 +9,8 @@ import pytest
 from api.cluster import COORDINATORS, wait_until
 from lomara.config import load_node_config
 from lomara.coordinator import access_recorder
-from lomara.coordinator.driver import Driver
-from lomara.core.access_record import ACCESS_RECORD_FILE_NAME, AccessRecord
+from lomara.coordinator.replication.driver import Driver
+from lomara.core.cluster.access_record import ACCESS_RECORD_FILE_NAME, AccessRecord
 from lomara.core.commands import EnrolBox, SetRevoked, SetSiteRules
 from lomara.protocol import api, routes
 from lomara.protocol.errors import LomaraError

@@ -7,8 +7,8 @@ from types import SimpleNamespace
 import pytest
 
 from lomara.consensus.log import LeadershipLost
-from lomara.coordinator import term as term_module
-from lomara.coordinator.term import BATCH_CPU_SECONDS, Term
+from lomara.coordinator.replication import term as term_module
+from lomara.coordinator.replication.term import BATCH_CPU_SECONDS, Term
 from lomara.core.state import ClusterState
 from lomara.leadership.controller import Controller
 from lomara.protocol.errors import LomaraError

@@ -2,8 +2,8 @@
 
 import pytest
 
-from lomara.coordinator.api.backup import ENCODING_TIMEOUT_SECONDS, REPLICA_PATH
 from lomara.coordinator.api.forwarding import LeaderForwarder
+from lomara.coordinator.api.operations.backup import ENCODING_TIMEOUT_SECONDS, REPLICA_PATH
 from lomara.core.blobs import discard_blobs
 from lomara.protocol import link, routes
 from lomara.storage.peers import create_blob

@@ -7,7 +7,7 @@ import pytest
 from yarl import URL
 
 from api.cluster import OPERATOR, wait_until
-from lomara.coordinator.dashboard import history
+from lomara.coordinator.dashboard import recent_shares
 from lomara.coordinator.dashboard.proxy import serve_dashboard
 from lomara.core.commands import AdvanceTime
 from lomara.protocol import routes
@@ -45,13 +45,13 @@ async def test_proxy_admits_one_login_and_only_the_dashboard_reads(api_cluster):
 
 async def test_share_history_is_bounded_and_starts_at_submission(api_cluster):
     await api_cluster.submit()
-    recorder = history.ShareRecorder()
+    recorder = recent_shares.ShareRecorder()
     controller = api_cluster.drivers[api_cluster.leader].controller
-    for _ in range(2 * history.MAX_SAMPLE_COUNT):
+    for _ in range(2 * recent_shares.MAX_SAMPLE_COUNT):
         controller.apply(AdvanceTime(controller.state.time + 10))
-        recorder.record_sample(history.create_sample(controller))
+        recorder.record_sample(recent_shares.create_sample(controller))
     task = controller.state.tasks["xray"]
-    assert len(recorder.get_history([task], 10**6).times) == history.MAX_SAMPLE_COUNT
+    assert len(recorder.get_history([task], 10**6).times) == recent_shares.MAX_SAMPLE_COUNT
     task.submit_time = controller.state.time  # As if it had been deleted and submitted again.
     result = recorder.get_history([task], 100)
     assert 50 < len(result.times) <= 100 and result.times[-1] == controller.state.time
@@ -76,11 +76,13 @@ async def test_follower_reports_only_the_entitlements_that_the_leader_computed(a
 
 
 def test_gaps_are_filled_without_doubling_the_samples():
-    recorder = history.ShareRecorder()
+    recorder = recent_shares.ShareRecorder()
     for time in (20.0, 50.0):
-        recorder.record_sample(history.ShareSample(time, {}))
+        recorder.record_sample(recent_shares.ShareSample(time, {}))
     for offset in (1.0, 3.0):
-        recorder.fill_gaps([history.ShareSample(10.0 * x + offset, {}) for x in range(6)], 10.0)
+        recorder.fill_gaps(
+            [recent_shares.ShareSample(10.0 * x + offset, {}) for x in range(6)], 10.0
+        )
     assert [sample.time for sample in recorder.samples] == [1, 11, 20, 31, 41, 50]
 
 

@@ -8,7 +8,7 @@ from support.evaluations import (
     run_evaluation_lease,
 )
 
-from lomara.coordinator.api.task_operations import update_task
+from lomara.coordinator.api.operations.tasks import update_task
 from lomara.core.commands import UpdateTask
 from lomara.protocol.api import UpdateRequest
 from lomara.protocol.errors import LomaraError

@@ -2,7 +2,7 @@ from datetime import datetime
 
 import pytest
 
-from lomara.coordinator.hours import is_outside_hours, list_clock_commands
+from lomara.coordinator.site_hours import is_outside_hours, list_clock_commands
 from lomara.core.commands import SetSiteRules, SetWallTime
 from lomara.core.state import ClusterState
 from lomara.protocol.errors import LomaraError

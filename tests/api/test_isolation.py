@@ -10,9 +10,9 @@ import pytest
 from msgspec.structs import replace
 
 from api.cluster import wait_until
-from lomara.coordinator import driver as driver_module
-from lomara.coordinator import isolation
-from lomara.coordinator.takeover import MIN_TAKEOVER_SECONDS
+from lomara.coordinator.replication import driver as driver_module
+from lomara.coordinator.replication import isolation
+from lomara.coordinator.replication.takeover import MIN_TAKEOVER_SECONDS
 from lomara.core.blobs import add_blob
 from lomara.core.state import ClusterState, Worker
 from lomara.leadership.controller import Controller

@@ -8,7 +8,7 @@ import pytest
 
 from api.cluster import MEMBER, create_spec, wait_until
 from lomara.coordinator.api import arrivals, forwarding
-from lomara.core import requests
+from lomara.core.cluster import requests
 from lomara.protocol import api, bundles, routes
 
 KEY_HEADERS = {api.IDEMPOTENCY_HEADER: "key"}

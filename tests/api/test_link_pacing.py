@@ -4,7 +4,7 @@ import asyncio
 
 import msgspec
 
-from lomara.coordinator.links import WorkerLink
+from lomara.coordinator.links.workers import WorkerLink
 from lomara.protocol.link import LINK_HEARTBEAT_SECONDS, OrderFrame, RevokeLease
 from lomara.protocol.link_pacing import get_frame_interval
 

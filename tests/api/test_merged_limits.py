@@ -8,7 +8,7 @@ from lomara.aggregation.blocks import SUM_METADATA
 from lomara.aggregation.composition import compose_model
 from lomara.aggregation.optimizers import aggregate_round
 from lomara.coordinator.api import stalls
-from lomara.core import spec_limits
+from lomara.core.tasks import spec_limits
 from lomara.protocol import link, routes
 from lomara.protocol.tasks import Member, OptimizerSpec
 from lomara.protocol.tensors import serialize_tensors, view_tensors

@@ -2,7 +2,7 @@
 
 from core.test_state_machine import Scenario
 
-from lomara.coordinator.api.site_operations import _describe_box
+from lomara.coordinator.api.operations.sites import _describe_box
 from lomara.core.commands import SetWallTime
 from lomara.protocol.link import BoxLeft
 

@@ -6,8 +6,8 @@ from unittest import mock
 import pytest
 
 from api.cluster import AGGREGATORS, create_model, wait_until
-from lomara.coordinator import isolation
 from lomara.coordinator.api import transfers
+from lomara.coordinator.replication import isolation
 from lomara.core import blobs
 from lomara.core.commands import SetDraining
 from lomara.protocol import routes

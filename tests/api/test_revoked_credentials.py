@@ -16,7 +16,8 @@ from api.cluster import AGGREGATORS, MEMBER, OPERATOR, wait_until
 from api.test_credentials import create_token, enrol_box
 from lomara.aggregator.access import AccessPolicy, Peer
 from lomara.config import CLUSTER_FILE_NAME
-from lomara.coordinator.api import credential_operations, local_handlers
+from lomara.coordinator.api import local_handlers
+from lomara.coordinator.api.operations import credentials as credential_operations
 from lomara.protocol import link, routes
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.link_version import (

@@ -9,7 +9,7 @@ from api.cluster import BOX, MEMBER, OPERATOR, OTHER_MEMBER, SITE_ADMIN, create_
 from lomara.coordinator.access_recorder import AccessUpdate
 from lomara.coordinator.api.calls import Envelope
 from lomara.coordinator.api.routes import SERVED_ROUTES
-from lomara.core.access_record import AccessRecord, copy_access_rules
+from lomara.core.cluster.access_record import AccessRecord, copy_access_rules
 from lomara.protocol import api, routes
 from lomara.protocol.bundles import compute_bundle_digest, pack_bundle
 from lomara.protocol.enrolment import decode_site_token

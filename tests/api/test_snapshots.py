@@ -6,7 +6,7 @@ from unittest import mock
 import pytest
 
 from lomara.config import load_node_config
-from lomara.coordinator.snapshots import SNAPSHOT_INTERVAL_SECONDS, SnapshotWriter
+from lomara.coordinator.replication.snapshots import SNAPSHOT_INTERVAL_SECONDS, SnapshotWriter
 from lomara.core.state import ClusterState
 from lomara.deployment.initialize import create_cluster, plan_nodes
 from lomara.leadership.controller import Controller

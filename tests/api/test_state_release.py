@@ -4,7 +4,7 @@ import weakref
 import pytest
 
 from api.cluster import wait_until
-from lomara.coordinator import driver as driver_module
+from lomara.coordinator.replication import driver as driver_module
 
 pytestmark = pytest.mark.slow
 

@@ -6,7 +6,7 @@ from core.test_state_machine import Scenario
 from msgspec.structs import replace
 
 from api.cluster import CAPACITY, MEMBER, OPERATOR, OTHER_MEMBER, create_spec, wait_until
-from lomara.coordinator.api.site_operations import _describe_box
+from lomara.coordinator.api.operations.sites import _describe_box
 from lomara.core.commands import ChangeSlices
 from lomara.protocol import link, routes
 from lomara.protocol.box import Release

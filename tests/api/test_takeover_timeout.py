@@ -1,6 +1,6 @@
 """A follower's timeout follows the leader's measured speed."""
 
-from lomara.coordinator.takeover import (
+from lomara.coordinator.replication.takeover import (
     INTERVAL_HISTORY_SECONDS,
     MAX_TAKEOVER_SECONDS,
     MIN_TAKEOVER_SECONDS,

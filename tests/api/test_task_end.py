@@ -9,7 +9,7 @@ from core.test_members import create_family, upload_update
 from core.test_state_machine import Scenario
 
 from lomara.client.client import _has_ended
-from lomara.coordinator.api.task_operations import get_task
+from lomara.coordinator.api.operations.tasks import get_task
 from lomara.protocol.api import ShareStatus, TaskDetail
 
 

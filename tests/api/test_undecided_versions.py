@@ -7,7 +7,7 @@ from support.panels import PanelScenario
 
 from lomara.client import Client
 from lomara.core.commands import ChangeTask
-from lomara.core.evaluation_demand import list_undecided_numbers
+from lomara.core.evaluations.pending import list_undecided_numbers
 
 
 def test_versions_are_undecided_until_they_are_evaluated():

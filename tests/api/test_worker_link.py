@@ -16,7 +16,7 @@ from lomara.aggregator.link import (
     create_link_settings,
 )
 from lomara.config import load_node_config
-from lomara.coordinator import driver
+from lomara.coordinator.replication import driver
 from lomara.leadership.round_trips import RoundTripMonitor
 from lomara.protocol.link import BoxLeft, WorkerInfo
 

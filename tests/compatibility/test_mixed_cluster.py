@@ -11,13 +11,13 @@ import pytest
 import safetensors.numpy
 
 from lomara.consensus.log import LogTail
-from lomara.coordinator import driver, upgrade
 from lomara.coordinator.api import transfers
-from lomara.coordinator.api.blob_operations import StorageTargets
-from lomara.coordinator.snapshots import SNAPSHOT_INTERVAL_SECONDS
+from lomara.coordinator.api.operations.blobs import StorageTargets
+from lomara.coordinator.replication import driver, upgrade
+from lomara.coordinator.replication.snapshots import SNAPSHOT_INTERVAL_SECONDS
 from lomara.core.commands import AdvanceTime
 from lomara.core.state import FORMAT_VERSION
-from lomara.leadership.checksums import add_header
+from lomara.leadership.format_headers import add_header
 from lomara.protocol.spec_encoding import convert_to_table
 from lomara.protocol.tasks import TaskSpec
 

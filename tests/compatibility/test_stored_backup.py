@@ -12,7 +12,7 @@ import msgspec
 import pytest
 from support.stored_state import assert_contains
 
-from lomara.core.access_record import ACCESS_RECORD_FILE_NAME
+from lomara.core.cluster.access_record import ACCESS_RECORD_FILE_NAME
 from lomara.deployment.backup import restore_backup
 from lomara.deployment.initialize import create_cluster, plan_nodes
 from lomara.protocol.errors import LomaraError

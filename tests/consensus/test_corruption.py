@@ -8,7 +8,7 @@ from support.etcd import acquire_log, run_etcd_cluster, wait_until
 
 from lomara.consensus.keys import HEAD_KEY
 from lomara.consensus.log import LeadershipLost
-from lomara.coordinator.driver import Driver
+from lomara.coordinator.replication.driver import Driver
 from lomara.core.commands import EnrolBox
 from lomara.core.state import ClusterState
 from lomara.leadership.formats import encode_batch, encode_snapshot

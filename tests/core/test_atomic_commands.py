@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from lomara.client.client import Client
 from lomara.client.specs import compare_specs
-from lomara.coordinator.api.task_operations import get_task
+from lomara.coordinator.api.operations.tasks import get_task
 from lomara.core import commands
 from lomara.core.site_state import TaskRecord
 from lomara.leadership.formats import decode_snapshot, encode_snapshot

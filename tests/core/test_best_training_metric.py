@@ -8,7 +8,7 @@ from core.test_state_machine import Scenario
 from support.evaluations import create_scalars, list_pending, run_evaluation_lease, send_release
 
 from lomara.core import commands
-from lomara.core.retention import find_best_version
+from lomara.core.tasks.retention import find_best_version
 from lomara.leadership.grants import GrantWriter
 from lomara.protocol import link
 

@@ -8,8 +8,9 @@ from msgspec.structs import replace
 from scipy.stats import norm
 
 from lomara.coordinator.api.accountant import compute_epsilon, plan_budget
-from lomara.core import commands, retention
-from lomara.core.privacy import compute_noise_deviation
+from lomara.core import commands
+from lomara.core.tasks import retention
+from lomara.core.tasks.privacy import compute_noise_deviation
 from lomara.leadership.formats import decode_snapshot, encode_snapshot
 from lomara.leadership.grants import GrantWriter
 from lomara.protocol import link

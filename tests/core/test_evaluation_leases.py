@@ -15,9 +15,9 @@ from support.panels import PanelScenario
 from support.scenario import FAMILY, Scenario
 
 from lomara.core import commands
-from lomara.core.evaluation_demand import MAX_OPEN_VERSION_COUNT
-from lomara.core.evaluation_state import MAX_ATTEMPT_COUNT, MAX_FAILURE_COUNT
-from lomara.core.leases import find_lease
+from lomara.core.evaluations.pending import MAX_OPEN_VERSION_COUNT
+from lomara.core.evaluations.state import MAX_ATTEMPT_COUNT, MAX_FAILURE_COUNT
+from lomara.core.leases.lifecycle import find_lease
 from lomara.leadership.grants import GrantWriter
 from lomara.protocol import link
 from lomara.protocol.box import Evaluation, Receipt, Resolve
@@ -276,7 +276,8 @@ def test_member_is_evaluated_on_its_own_model_across_a_split(scenario):
 
 
 def test_replacement_evaluates_the_versions_on_which_a_box_failed(scenario, monkeypatch):
-    monkeypatch.setattr("lomara.core.panels.MIN_SELECTION_SECONDS", 500)  # As in a large fleet.
+    # As in a large fleet.
+    monkeypatch.setattr("lomara.core.evaluations.panels.MIN_SELECTION_SECONDS", 500)
     scenario.submit(evaluation_box_count=1)
     [box] = list_pending(scenario)
     publish_versions(scenario, 2)

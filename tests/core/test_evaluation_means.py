@@ -7,8 +7,8 @@ import pytest
 from support.evaluations import Site, get_result, grant_evaluation, list_pending, send_release
 
 from lomara.core import commands
-from lomara.core.evaluation_means import MEAN_TIMEOUT_SECONDS
-from lomara.core.evaluation_state import MAX_FAILURE_COUNT
+from lomara.core.evaluations.means import MEAN_TIMEOUT_SECONDS
+from lomara.core.evaluations.state import MAX_FAILURE_COUNT
 from lomara.protocol import link
 from lomara.protocol.site_api import SiteRules
 

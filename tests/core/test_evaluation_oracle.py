@@ -15,8 +15,8 @@ from support.evaluations import (
 from support.scenario import Scenario
 
 from lomara.core.commands import ChangeTask
-from lomara.core.leases import find_lease
-from lomara.core.retention import find_best_version
+from lomara.core.leases.lifecycle import find_lease
+from lomara.core.tasks.retention import find_best_version
 from lomara.leadership.formats import decode_snapshot, encode_snapshot
 from lomara.protocol.errors import LomaraError
 

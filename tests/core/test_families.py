@@ -7,8 +7,8 @@ from core.test_members import create_family
 from core.test_state_machine import FAMILY, Scenario
 
 from lomara.core import commands
-from lomara.core.changes import plan_change
 from lomara.core.state import RoundSummary
+from lomara.core.tasks.changes import plan_change
 from lomara.leadership.controller import Controller
 from lomara.protocol import link
 from lomara.protocol.errors import LomaraError

@@ -5,8 +5,9 @@ from core.test_changes import get_terms
 from core.test_state_machine import FAMILY, WORKER, Scenario
 from msgspec.structs import replace
 
-from lomara.core import commands, retention
-from lomara.core.task_records import get_records
+from lomara.core import commands
+from lomara.core.tasks import retention
+from lomara.core.tasks.records import get_records
 from lomara.leadership.grants import GrantWriter
 from lomara.protocol import link
 from lomara.protocol.errors import LomaraError

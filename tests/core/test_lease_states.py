@@ -8,7 +8,7 @@ from core.test_state_machine import FAMILY, Scenario
 
 from lomara.coordinator.api.stalls import describe_stall
 from lomara.core import commands
-from lomara.core.leases import get_answer
+from lomara.core.leases.lifecycle import get_answer
 from lomara.leadership.aggregation import AggregationDispatcher
 from lomara.leadership.credits import CreditLedger
 from lomara.protocol import link

@@ -6,9 +6,9 @@ import pytest
 from support.limits import INITIAL_LIMIT, SAMPLE_COUNT, LimitScenario
 
 from lomara.core import commands
-from lomara.core.jobs import split_job
-from lomara.core.limits import MAX_REJECTION_COUNT
-from lomara.core.norm_sample import MAX_FAILURE_COUNT, MAX_SAMPLE_SIZE
+from lomara.core.jobs.composition import split_job
+from lomara.core.updates.limits import MAX_REJECTION_COUNT
+from lomara.core.updates.norm_sample import MAX_FAILURE_COUNT, MAX_SAMPLE_SIZE
 from lomara.leadership.formats import decode_snapshot, encode_snapshot
 from lomara.protocol.api import DominantBox
 

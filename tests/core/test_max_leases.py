@@ -4,7 +4,7 @@ import pytest
 from core.test_families import create_shared_lease
 from core.test_state_machine import Scenario
 
-from lomara.core.leases import find_lease
+from lomara.core.leases.lifecycle import find_lease
 from lomara.protocol import link
 
 

@@ -17,9 +17,9 @@ from lomara.aggregation import (
     get_sum_layout,
 )
 from lomara.core import commands
-from lomara.core.leases import find_lease, get_answer
-from lomara.core.metrics import compute_means
-from lomara.core.splits import plan_member_split
+from lomara.core.jobs.splits import plan_member_split
+from lomara.core.leases.lifecycle import find_lease, get_answer
+from lomara.core.updates.metrics import compute_means
 from lomara.leadership.controller import Controller
 from lomara.protocol import api, link
 from lomara.protocol.box import Receipt, Release

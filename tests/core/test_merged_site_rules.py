@@ -6,7 +6,7 @@ from core.test_state_machine import FAMILY, Scenario
 from support.evaluations import Site, send_release
 
 from lomara.core.commands import ChangeTask, SetSiteRules, SplitJob
-from lomara.core.leases import find_lease, get_answer
+from lomara.core.leases.lifecycle import find_lease, get_answer
 from lomara.protocol.eligibility import is_job_offered
 from lomara.protocol.site_api import SiteRules
 

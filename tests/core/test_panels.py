@@ -4,8 +4,8 @@ import pytest
 from support.evaluations import grant_evaluation, list_pending, send_release
 from support.panels import PanelScenario
 
-from lomara.core import panels
-from lomara.core.panels import count_panel_boxes
+from lomara.core.evaluations import panels
+from lomara.core.evaluations.panels import count_panel_boxes
 from lomara.protocol import link
 from lomara.protocol.box import Evaluation
 

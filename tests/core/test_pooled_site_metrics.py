@@ -4,7 +4,7 @@ import pytest
 from core.test_raised_min_boxes import declare_min_boxes
 from support.evaluations import Site
 
-from lomara.core.metrics import compute_means
+from lomara.core.updates.metrics import compute_means
 from lomara.protocol import link
 
 

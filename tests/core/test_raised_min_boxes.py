@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from support.evaluations import Site
 
 from lomara.core.commands import ChangeTask
-from lomara.core.leases import find_lease, get_answer
+from lomara.core.leases.lifecycle import find_lease, get_answer
 from lomara.protocol import link
 from lomara.protocol.box import Hello, PrivacyRules, Rejection, Release
 

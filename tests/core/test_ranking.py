@@ -8,8 +8,9 @@ from support.evaluations import Site, get_result, list_pending, run_evaluation_l
 from support.panels import PanelScenario
 from support.scenario import FAMILY, Scenario
 
-from lomara.core import commands, retention
-from lomara.core.ranking import MAX_CANDIDATE_COUNT
+from lomara.core import commands
+from lomara.core.evaluations.ranking import MAX_CANDIDATE_COUNT
+from lomara.core.tasks import retention
 from lomara.protocol import link
 from lomara.protocol.box import PrivacyRules
 

@@ -5,9 +5,10 @@ import random
 import pytest
 from core.test_state_machine import WORKER, Scenario
 
-from lomara.core import commands, receipts
-from lomara.core.history import start_history
-from lomara.core.leases import get_answer
+from lomara.core import commands
+from lomara.core.boxes import receipts
+from lomara.core.cluster.restore import start_history
+from lomara.core.leases.lifecycle import get_answer
 from lomara.leadership.formats import decode_snapshot, encode_snapshot
 from lomara.protocol import link
 from lomara.protocol.box import Receipt, Rejection, Release

@@ -6,8 +6,8 @@ from support.evaluations import list_pending, run_evaluation_lease
 from support.scenario import FAMILY, WORKER, Scenario
 
 from lomara.core import commands
-from lomara.core.recovery import plan_recovery
-from lomara.core.retention import find_best_version, get_retained_version
+from lomara.core.tasks.recovery import plan_recovery
+from lomara.core.tasks.retention import find_best_version, get_retained_version
 from lomara.protocol import link
 from lomara.protocol.box import CLIPPING_FEATURE
 from lomara.protocol.errors import LomaraError

@@ -4,8 +4,8 @@ import pytest
 from core.test_state_machine import Scenario
 
 from lomara.core import commands
-from lomara.core.leases import get_answer
-from lomara.core.updates import GATEWAY_RESTART_SECONDS
+from lomara.core.leases.lifecycle import get_answer
+from lomara.core.updates.commit import GATEWAY_RESTART_SECONDS
 from lomara.protocol import link
 from lomara.protocol.box import Rejection, Release, Resolve
 

@@ -5,8 +5,9 @@ import pytest
 from core.test_state_machine import FAMILY, Scenario
 from msgspec.structs import replace
 
-from lomara.coordinator.api import blob_operations, task_operations
 from lomara.coordinator.api.calls import Call, Envelope
+from lomara.coordinator.api.operations import blobs as blob_operations
+from lomara.coordinator.api.operations import tasks as task_operations
 from lomara.core.commands import SubmitTask
 from lomara.leadership.controller import Controller
 from lomara.protocol.api import UpdateRequest

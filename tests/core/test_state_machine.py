@@ -7,7 +7,7 @@ import pytest
 from support.scenario import FAMILY, WORKER, Scenario
 
 from lomara.core import commands
-from lomara.core.leases import get_answer
+from lomara.core.leases.lifecycle import get_answer
 from lomara.core.machine import apply_command
 from lomara.leadership.aggregation import AggregationDispatcher
 from lomara.leadership.credits import CreditLedger

@@ -13,7 +13,7 @@ from lomara.aggregation import Term, accumulate_terms, get_sum_layout
 from lomara.aggregator.rounds import RoundAggregator
 from lomara.core import commands
 from lomara.core.blobs import release_blob
-from lomara.core.leases import find_lease
+from lomara.core.leases.lifecycle import find_lease
 from lomara.core.state import ClusterState
 from lomara.leadership.aggregation import AggregationDispatcher
 from lomara.leadership.credits import CreditLedger

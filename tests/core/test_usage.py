@@ -7,11 +7,11 @@ from core.test_state_machine import FAMILY, Scenario
 from msgspec.structs import astuple
 from support.evaluations import run_evaluation_lease
 
-from lomara.coordinator.hours import list_clock_commands
+from lomara.coordinator.site_hours import list_clock_commands
 from lomara.core import commands
-from lomara.core.leases import count_running_leases
-from lomara.core.metrics import compute_means
+from lomara.core.leases.lifecycle import count_running_leases
 from lomara.core.state import RoundSummary
+from lomara.core.updates.metrics import compute_means
 from lomara.grouping.decision import decide_split, explain_split
 from lomara.leadership.formats import decode_snapshot, encode_snapshot
 from lomara.protocol import link

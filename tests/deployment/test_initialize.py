@@ -5,7 +5,7 @@ import pytest
 from support.commands import run_lomara
 
 from lomara.config import NodeSettings, NodeSpec, load_node_config
-from lomara.coordinator.api.cluster_operations import summarize_cluster
+from lomara.coordinator.api.operations.cluster import summarize_cluster
 from lomara.core.state import ClusterState
 from lomara.deployment.initialize import ClusterDirectory, create_cluster, plan_nodes
 from lomara.deployment.local import LocalCluster

@@ -8,7 +8,7 @@ from support.etcd import run_etcd_cluster
 
 from lomara.client import Client
 from lomara.config import NodeSpec
-from lomara.core.access_record import ACCESS_RECORD_FILE_NAME, AccessRecord
+from lomara.core.cluster.access_record import ACCESS_RECORD_FILE_NAME, AccessRecord
 from lomara.deployment.initialize import plan_nodes
 from lomara.deployment.local import LocalCluster
 from lomara.deployment.membership import connect_operator

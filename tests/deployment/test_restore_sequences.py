@@ -18,7 +18,7 @@ from lomara.config import (
 )
 from lomara.consensus.log import get_first_epoch
 from lomara.coordinator import access_recorder
-from lomara.coordinator.api.known_names import check_user_exists
+from lomara.coordinator.api.name_validation import check_user_exists
 from lomara.core.commands import (
     AddEnrolmentToken,
     EnrolBox,

@@ -19,7 +19,7 @@ from lomara.config import (
     get_control_offset,
     load_cluster_config,
 )
-from lomara.core.access_record import ACCESS_RECORD_FILE_NAME
+from lomara.core.cluster.access_record import ACCESS_RECORD_FILE_NAME
 from lomara.deployment.backup import create_backup, restore_backup
 from lomara.deployment.local import LocalCluster
 from lomara.deployment.membership import connect_operator

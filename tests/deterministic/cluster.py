@@ -20,9 +20,9 @@ from deterministic.auditor import Auditor
 from deterministic.box import Box
 from deterministic.environment import Log, LogStore, Machine, VirtualLoop
 from deterministic.worker import Worker
-from lomara.coordinator import driver as driver_module
-from lomara.coordinator import term
-from lomara.coordinator.driver import Driver
+from lomara.coordinator.replication import driver as driver_module
+from lomara.coordinator.replication import term
+from lomara.coordinator.replication.driver import Driver
 from lomara.core.commands import ChangeSlices, ChangeTask, SetWeight, SplitJob, SubmitTask
 from lomara.leadership import aggregation, scheduler_guard
 from lomara.leadership.repair import estimate_redundancy

@@ -9,7 +9,7 @@ from deterministic.environment import draw_delay
 from deterministic.worker import Worker
 from lomara.aggregator.statistics import WorkerStatistics
 from lomara.aggregator.tickets import TicketSigner, create_ticket
-from lomara.coordinator.gateway_link import GatewayRights
+from lomara.coordinator.links.gateways import GatewayRights
 from lomara.gateway.sums import GatewaySumWriter
 from lomara.protocol import link
 from lomara.protocol.box import Resolve

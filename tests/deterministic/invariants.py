@@ -2,10 +2,10 @@
 
 from collections import Counter
 
-from lomara.core.demand import compute_demand
-from lomara.core.limits import MAX_REJECTION_COUNT
-from lomara.core.norm_sample import MAX_SAMPLE_SIZE
+from lomara.core.jobs.demand import compute_demand
 from lomara.core.state import ClusterState, Job
+from lomara.core.updates.limits import MAX_REJECTION_COUNT
+from lomara.core.updates.norm_sample import MAX_SAMPLE_SIZE
 
 
 def validate_state(state: ClusterState) -> None:

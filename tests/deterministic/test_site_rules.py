@@ -7,7 +7,7 @@ import pytest
 
 from deterministic import cluster as cluster_module
 from lomara.core.commands import SetSiteRules
-from lomara.core.task_records import get_records
+from lomara.core.tasks.records import get_records
 from lomara.protocol.site_api import SiteRules
 
 pytestmark = pytest.mark.slow

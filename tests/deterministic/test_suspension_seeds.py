@@ -5,7 +5,7 @@ import os
 import pytest
 
 from deterministic.cluster import run_seed
-from lomara.coordinator import term
+from lomara.coordinator.replication import term
 from lomara.protocol.link import LINK_HEARTBEAT_SECONDS
 
 pytestmark = pytest.mark.slow

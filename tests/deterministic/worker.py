@@ -9,7 +9,7 @@ import msgspec
 
 from deterministic.environment import Socket, draw_delay
 from lomara.aggregator.commit import SumCommitter
-from lomara.coordinator.link_handler import serve_link
+from lomara.coordinator.links.handler import serve_link
 from lomara.protocol import link
 from lomara.protocol.box import Heartbeat, SetSlices
 from lomara.protocol.errors import LomaraError

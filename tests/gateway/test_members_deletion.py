@@ -13,9 +13,9 @@ from gateway.test_rules import create_update
 from support.waiting import wait_until_async
 
 from lomara.aggregator.sums import SumDeferredError, SumWriter
-from lomara.gateway.held import HeldUpdates
 from lomara.gateway.policy import GatewayPolicy
 from lomara.gateway.sums import GatewaySumWriter
+from lomara.gateway.update_store import HeldUpdates
 from lomara.protocol.link import MembersReserved
 from lomara.storage import disk_threads
 

@@ -8,7 +8,7 @@ import pytest
 from gateway.test_held_updates import start_leases, wait_in_thread
 from support.gateways import Gateway, submit_task
 
-from lomara.gateway.held import HeldUpdates, UpdateRecord
+from lomara.gateway.update_store import HeldUpdates, UpdateRecord
 from lomara.transport.messages import Upload
 
 

@@ -11,9 +11,9 @@ from gateway.test_held_updates import start_leases, wait_in_thread
 from support.gateways import submit_task
 from support.waiting import wait_until_async
 
-from lomara.gateway.held import HeldUpdates, UpdateRecord
 from lomara.gateway.policy import GatewayDirectory
 from lomara.gateway.service import _reassign_held_updates
+from lomara.gateway.update_store import HeldUpdates, UpdateRecord
 from lomara.protocol.errors import LomaraError
 from lomara.transport.messages import Continue, Upload
 from lomara.transport.pool import ConnectionPool, expect_reply

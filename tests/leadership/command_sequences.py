@@ -6,7 +6,7 @@ import random
 from msgspec.structs import replace
 
 from lomara.core import commands
-from lomara.core.sites import get_site_rules
+from lomara.core.boxes.site_rules import get_site_rules
 from lomara.core.state import AuditEntry, ClusterState, EnrolmentToken, Refusal
 from lomara.leadership.controller import Controller
 from lomara.protocol import link

@@ -5,7 +5,9 @@ from core.test_lease_identity import IdentifiedScenario
 from core.test_state_machine import WORKER
 from support.replicas import BOX_COUNT, Replicas
 
-from lomara.core import commands, leases, rounds
+from lomara.core import commands
+from lomara.core.leases import lifecycle as leases
+from lomara.core.rounds import sealing as rounds
 from lomara.leadership.aggregation import AggregationDispatcher
 from lomara.leadership.controller import Controller
 from lomara.protocol import link

@@ -1,6 +1,6 @@
 from support.leader import Leader
 
-from lomara.core.rounds import create_round
+from lomara.core.rounds.sealing import create_round
 from lomara.protocol.link import GrantLeases
 
 

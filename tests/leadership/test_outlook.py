@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 from support.scheduling import create_boxes, create_task, create_workload, start_simulation
 
-from lomara.leadership.outlook import forecast_outlook
+from lomara.leadership.share_estimation import forecast_outlook
 from lomara.simulation.workload import create_task_spec
 
 SYNCHRONOUS = {"max_staleness": 0, "train_seconds": 55, "round_seconds": 100}

@@ -4,7 +4,7 @@ import pytest
 from support.leader import Leader
 
 from lomara.core.commands import SetRevoked
-from lomara.core.leases import get_answer
+from lomara.core.leases.lifecycle import get_answer
 from lomara.protocol import link
 from lomara.protocol.box import Release
 

@@ -2,7 +2,7 @@
 
 from support.stored_state import get_frozen_state, replay_format_3_log
 
-from lomara.core.statistics import plan_statistics
+from lomara.core.rounds.statistics import plan_statistics
 from lomara.migration.frozen.core.rounds import seal_round
 
 

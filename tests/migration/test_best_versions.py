@@ -5,10 +5,10 @@ from msgspec.structs import replace
 from support.stored_state import get_frozen_state, replay_format_3_log
 
 from lomara.core.context import Context
-from lomara.core.metrics import compute_means
+from lomara.core.evaluations.panels import list_missing_boxes, record_evaluation, refresh_panel
 from lomara.core.observer import StateObserver
-from lomara.core.panels import list_missing_boxes, record_evaluation, refresh_panel
-from lomara.core.retention import apply_retention, find_best_version
+from lomara.core.tasks.retention import apply_retention, find_best_version
+from lomara.core.updates.metrics import compute_means
 from lomara.migration.frozen.core.ranking import get_ranking, select_best
 from lomara.protocol.box import Evaluation
 

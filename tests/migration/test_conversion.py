@@ -18,8 +18,8 @@ from support.stored_state import (
     replay_format_3_log,
 )
 
-from lomara.leadership.checksums import extract_payload
 from lomara.leadership.controller import Controller
+from lomara.leadership.format_headers import extract_payload
 from lomara.leadership.formats import decode_batch, decode_snapshot, encode_batch
 
 # The output of release-9d0441e/record_logs.py. The variable selects one with more logs.

@@ -3,7 +3,7 @@
 import pytest
 from support.frozen_scenario import FAMILY, FrozenScenario
 
-from lomara.core.leases import get_answer
+from lomara.core.leases.lifecycle import get_answer
 from lomara.leadership.controller import Controller
 from lomara.migration.frozen.core import commands, retention
 from lomara.migration.frozen.core.state import AuditEntry

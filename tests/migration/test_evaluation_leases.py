@@ -6,7 +6,7 @@ from support.scenario import WORKER, Scenario
 from support.stored_state import get_frozen_state, replay_format_3_log
 
 from lomara.core import commands
-from lomara.core.evaluation_state import MAX_FAILURE_COUNT
+from lomara.core.evaluations.state import MAX_FAILURE_COUNT
 from lomara.protocol import link
 from lomara.protocol.box import Hello
 

@@ -10,7 +10,7 @@ from support.stored_state import FORMAT_3_ARCHIVE_PATH, get_frozen_state, replay
 
 from lomara.aggregator.tickets import _decode_payload
 from lomara.core import commands
-from lomara.gateway.held import UpdateRecord
+from lomara.gateway.update_store import UpdateRecord
 from lomara.leadership.controller import Controller
 
 

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from support.scheduling import create_boxes, create_task, create_workload, start_simulation
 
 from lomara.core.commands import UpdateTask
-from lomara.leadership.obstacles import check_feasibility
+from lomara.leadership.feasibility import check_feasibility
 from lomara.simulation.virtual.generator import generate_workload
 from lomara.verification.report import create_report
 

@@ -6,7 +6,7 @@ from support.scheduling import create_boxes, create_task, create_workload, start
 
 from lomara.core.commands import SplitJob, SubmitTask
 from lomara.leadership.controller import Controller
-from lomara.leadership.outlook import forecast_outlook
+from lomara.leadership.share_estimation import forecast_outlook
 from lomara.protocol.tasks import ModelInfo
 from lomara.protocol.values import Blob, create_blob_id
 

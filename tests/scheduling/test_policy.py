@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from support.scheduling import create_boxes, create_task, create_workload, start_simulation
 
 from lomara.core.commands import ChangeTask
-from lomara.leadership.obstacles import check_feasibility
+from lomara.leadership.feasibility import check_feasibility
 from lomara.protocol.box import Release
 from lomara.protocol.link import BoxSent
 from lomara.simulation.virtual import boxes as virtual_boxes

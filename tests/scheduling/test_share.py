@@ -192,7 +192,7 @@ def test_min_updates_does_not_change_the_slots_of_an_evaluation(max_staleness, m
 
 
 SYNCHRONOUS_MISS = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-7.89-target-updates-round-size.md"
+    strict=True, raises=AssertionError, reason="journal/bugs/bug-7.89-target-updates-round-size.md"
 )
 
 

@@ -6,8 +6,8 @@ import math
 from support.scenario import WORKER, Scenario
 
 from lomara.core import commands
-from lomara.core.leases import find_lease
-from lomara.core.metrics import compute_means
+from lomara.core.leases.lifecycle import find_lease
+from lomara.core.updates.metrics import compute_means
 from lomara.gateway.evaluations import HeldEvaluations, MeanReporter
 from lomara.gateway.privacy import compute_sum_id
 from lomara.leadership.formats import decode_snapshot, encode_snapshot

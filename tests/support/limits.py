@@ -5,11 +5,11 @@ from collections import defaultdict
 
 from lomara.core import commands
 from lomara.core.context import Context
-from lomara.core.leases import find_lease
+from lomara.core.leases.lifecycle import find_lease
 from lomara.core.machine import apply_command
-from lomara.core.norm_sample import MAX_SAMPLE_SIZE
 from lomara.core.observer import StateObserver
 from lomara.core.state import ClusterState
+from lomara.core.updates.norm_sample import MAX_SAMPLE_SIZE
 from lomara.gateway.privacy import compute_pooled_norm, is_norm_comparable, pool_updates
 from lomara.leadership.grants import GrantWriter
 from lomara.protocol import link

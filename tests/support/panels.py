@@ -11,7 +11,7 @@ from support.evaluations import (
 from support.scenario import Scenario
 
 from lomara.core import commands
-from lomara.core.retention import find_best_version, list_versions
+from lomara.core.tasks.retention import find_best_version, list_versions
 from lomara.protocol import link
 from lomara.protocol.box import Capacity, Hello
 from lomara.protocol.site_api import SiteRules

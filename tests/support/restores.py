@@ -19,10 +19,10 @@ from lomara.config import CLUSTER_FILE_NAME, NodeSpec, load_node_config
 from lomara.consensus.log import SEED_FILE_NAME
 from lomara.consensus.snapshots import Seed
 from lomara.coordinator.access_recorder import AccessRecorder, AccessUpdate
-from lomara.coordinator.api.blob_operations import create_snapshot
-from lomara.core.access_record import ACCESS_RECORD_FILE_NAME
+from lomara.coordinator.api.operations.blobs import create_snapshot
+from lomara.core.boxes.site_rules import get_site_rules
+from lomara.core.cluster.access_record import ACCESS_RECORD_FILE_NAME
 from lomara.core.commands import RecordAudit, SetSiteRules, SetWallTime
-from lomara.core.sites import get_site_rules
 from lomara.core.state import AuditEntry, ClusterState
 from lomara.deployment.backup import SNAPSHOT_BLOB_ID, restore_backup
 from lomara.deployment.initialize import create_cluster, plan_nodes

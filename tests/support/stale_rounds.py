@@ -3,7 +3,7 @@
 from collections import defaultdict
 
 from lomara.aggregation import Term, accumulate_terms, aggregate_round, get_sum_layout
-from lomara.core.learning_rates import compute_recent_staleness, set_default_learning_rate
+from lomara.core.rounds.learning_rates import compute_recent_staleness, set_default_learning_rate
 from lomara.core.state import ManifestEntry
 from lomara.protocol.statistics import StatisticsPlan
 from lomara.protocol.tasks import OptimizerSpec

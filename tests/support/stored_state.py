@@ -6,7 +6,7 @@ from pathlib import Path
 
 import msgspec
 
-from lomara.leadership.checksums import add_header
+from lomara.leadership.format_headers import add_header
 from lomara.leadership.formats import EarlierLog
 
 FORMAT_3_ARCHIVE_PATH = Path(__file__).parents[1] / "compatibility/release-9d0441e/cluster.tar.xz"

@@ -10,7 +10,7 @@ from cryptography.hazmat.primitives.hashes import SHA256
 from cryptography.hazmat.primitives.hmac import HMAC
 from msgspec.structs import astuple
 
-from lomara.core.limits import INITIAL_CHANGE_PER_PARAMETER
+from lomara.core.updates.limits import INITIAL_CHANGE_PER_PARAMETER
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.limits import MAX_UPDATE_NORM, UpdateLimits
 from lomara.protocol.link import LeaseOrder, LeaseTerms, SumStored

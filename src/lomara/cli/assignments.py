@@ -7,7 +7,7 @@ import tomllib
 from collections.abc import Callable, Mapping, Sequence
 
 from lomara.protocol.errors import LomaraError
-from lomara.protocol.patches import Patch
+from lomara.protocol.merge_patches import Patch
 
 _TABLE_KEYS = ("config", "optimizer", "privacy")
 _NAME_KEYS = ("trainer", "bundle", "best_metric")  # A digest may look like a number.

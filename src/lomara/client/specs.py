@@ -9,7 +9,7 @@ import msgspec
 
 from lomara.protocol.api import TaskDetail
 from lomara.protocol.errors import LomaraError
-from lomara.protocol.patches import Patch, apply_change, create_patch
+from lomara.protocol.merge_patches import Patch, apply_change, create_patch
 from lomara.protocol.tasks import TaskSpec
 from lomara.protocol.validation import convert_table
 from lomara.runtime.paths import expand_path

@@ -1,6 +1,6 @@
 """The checksum of every value in etcd, whose database has none. It also covers the key.
 
-Earlier releases stored plain values. See journal/bug-2.7-etcd-bit-flip.md.
+Earlier releases stored plain values. See journal/bugs/bug-2.7-etcd-bit-flip.md.
 """
 
 import xxhash

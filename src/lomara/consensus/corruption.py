@@ -1,7 +1,7 @@
 """Detection of an etcd member whose database is corrupt.
 
 etcd has no checksums in its database, and each member evaluates a transaction's comparisons on its
-own copy. See journal/bug-2.7-etcd-bit-flip.md.
+own copy. See journal/bugs/bug-2.7-etcd-bit-flip.md.
 """
 
 import asyncio

@@ -43,7 +43,7 @@ from lomara.consensus.messages import (
     put_key,
 )
 from lomara.consensus.snapshots import Seed, SnapshotStore, decode_record
-from lomara.leadership.checksums import lacks_checksum
+from lomara.leadership.format_headers import lacks_checksum
 from lomara.protocol.errors import LomaraError
 from lomara.runtime.files import write_file_atomically
 

@@ -13,8 +13,8 @@ from lomara.config import NodeConfig
 from lomara.consensus.client import EtcdError
 from lomara.consensus.endpoints import create_etcd_client, get_client_url
 from lomara.consensus.membership import read_membership
-from lomara.coordinator.driver import Driver
-from lomara.core.access_record import (
+from lomara.coordinator.replication.driver import Driver
+from lomara.core.cluster.access_record import (
     ACCESS_RECORD_FILE_NAME,
     AccessRecord,
     LogPosition,

@@ -13,7 +13,7 @@ from lomara.consensus.endpoints import create_etcd_client
 from lomara.consensus.keys import AUDIT_PREFIX
 from lomara.consensus.messages import delete_key, get_range
 from lomara.coordinator.api.forwarding import log_audit_entry
-from lomara.coordinator.driver import Driver
+from lomara.coordinator.replication.driver import Driver
 from lomara.core.commands import RecordAudit
 from lomara.core.state import AuditEntry
 from lomara.protocol.errors import LomaraError

@@ -14,10 +14,10 @@ from lomara.consensus.checksum_migration import add_missing_checksums
 from lomara.consensus.endpoints import create_etcd_client
 from lomara.consensus.log import ReplicatedLog
 from lomara.coordinator.api.routes import add_routes
-from lomara.coordinator.copy_count import follow_copy_count
-from lomara.coordinator.driver import Driver
-from lomara.coordinator.link_handler import handle_link
+from lomara.coordinator.links.handler import handle_link
 from lomara.coordinator.node_audit import collect_node_changes
+from lomara.coordinator.replication.copy_count import follow_copy_count
+from lomara.coordinator.replication.driver import Driver
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.link import LINK_PATH
 from lomara.runtime.concurrency import BackgroundTasks

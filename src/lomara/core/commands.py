@@ -2,7 +2,7 @@
 
 from typing import Any, Literal
 
-from lomara.core.evaluation_state import VersionKey
+from lomara.core.evaluations.state import VersionKey
 from lomara.core.state import AuditEntry, EnrolmentToken, Refusal
 from lomara.protocol.api import RevocationKind
 from lomara.protocol.identifiers import UNASSIGNED_TASK_ID

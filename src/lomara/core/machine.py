@@ -4,32 +4,24 @@ from typing import assert_never
 
 from msgspec.structs import replace
 
-from lomara.core import (
-    blobs,
-    boxes,
-    bundles,
-    changes,
-    commands,
-    demand,
-    evaluations,
-    history,
-    jobs,
-    leases,
-    privacy,
-    publication,
-    recovery,
-    requests,
-    retention,
-    rounds,
-    sites,
-    slices,
-    tasks,
-    updates,
-    usage,
-)
+from lomara.core import blobs, commands
+from lomara.core.boxes import connections as boxes
+from lomara.core.boxes import site_rules as sites
+from lomara.core.cluster import requests
+from lomara.core.cluster import restore as history
 from lomara.core.context import Context
-from lomara.core.reservations import reserve_members
+from lomara.core.evaluations import results as evaluations
+from lomara.core.jobs import composition as jobs
+from lomara.core.jobs import demand
+from lomara.core.leases import lifecycle as leases
+from lomara.core.leases import slices
+from lomara.core.leases.reservations import reserve_members
+from lomara.core.rounds import publication
+from lomara.core.rounds import sealing as rounds
 from lomara.core.state import Worker
+from lomara.core.tasks import administration as tasks
+from lomara.core.tasks import bundles, changes, privacy, recovery, retention, usage
+from lomara.core.updates import commit as updates
 from lomara.protocol import link
 from lomara.protocol.box import Evaluation, Release
 

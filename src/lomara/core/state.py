@@ -7,14 +7,14 @@ from typing import Literal
 
 from msgspec import Struct, field
 
-from lomara.core.evaluation_state import (
+from lomara.core.evaluations.state import (
     EvaluationRetry,
     OpenEvaluation,
     PendingEvaluation,
     ReservedMean,
 )
-from lomara.core.norm_sample import NormSample
 from lomara.core.site_state import Bundle, TaskRecord
+from lomara.core.updates.norm_sample import NormSample
 from lomara.protocol.api import DominantBox, ErrorSource, Split, TaskChange
 from lomara.protocol.box import Capacity
 from lomara.protocol.clock import ClusterClock, get_cluster_clock

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from lomara.config import CLUSTER_FILE_NAME
 from lomara.consensus.log import RECOVERY_EPOCH_INCREMENT
-from lomara.core.access_record import (
+from lomara.core.cluster.access_record import (
     ACCESS_RECORD_FILE_NAME,
     AccessRecord,
     AccessRules,

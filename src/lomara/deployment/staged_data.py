@@ -21,7 +21,7 @@ from lomara.config import (
 from lomara.consensus.history import ETCD_DIRECTORY_NAME, read_history
 from lomara.consensus.log import RECOVERY_EPOCH_INCREMENT, SEED_FILE_NAME
 from lomara.consensus.peers import create_node_list
-from lomara.core.access_record import ACCESS_RECORD_FILE_NAME, AccessRecord
+from lomara.core.cluster.access_record import ACCESS_RECORD_FILE_NAME, AccessRecord
 from lomara.protocol.errors import LomaraError
 from lomara.runtime.files import sync_directory, write_file_atomically
 from lomara.runtime.toml import save_toml

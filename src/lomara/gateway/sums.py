@@ -14,7 +14,6 @@ from lomara.aggregator.sums import SumDeferredError, SumWriter, UnusableUpdatesE
 from lomara.aggregator.tickets import SumKey, Ticket
 from lomara.gateway.context import SUM_MEMORY_SHARE, GatewayContext
 from lomara.gateway.flush import GatewayFlushRule
-from lomara.gateway.held import HeldUpdates, UpdateRecord
 from lomara.gateway.privacy import (
     SumGroups,
     compute_pooled_norm,
@@ -23,6 +22,7 @@ from lomara.gateway.privacy import (
     omit_rare_heads,
     pool_updates,
 )
+from lomara.gateway.update_store import HeldUpdates, UpdateRecord
 from lomara.protocol import link
 from lomara.protocol.box import Receipt, Rejection
 from lomara.protocol.errors import RETRYABLE_CODES, LomaraError

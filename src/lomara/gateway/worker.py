@@ -13,10 +13,10 @@ from lomara.aggregator.access import Peer
 from lomara.aggregator.ingest import IngestWorker, ListenSettings
 from lomara.gateway.context import UPLOAD_MEMORY_SHARE, GatewayContext
 from lomara.gateway.evaluations import MeanReporter
-from lomara.gateway.held import HeldUpdates
 from lomara.gateway.policy import GatewayDirectory, GatewayPolicy
 from lomara.gateway.reachability import watch_coordinators, watch_workers
 from lomara.gateway.sums import GatewaySumWriter
+from lomara.gateway.update_store import HeldUpdates
 from lomara.protocol import link, routes
 from lomara.protocol.addresses import format_address
 from lomara.protocol.errors import LomaraError

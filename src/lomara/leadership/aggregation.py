@@ -6,11 +6,11 @@ from collections.abc import Collection, Set
 from dataclasses import dataclass, field
 
 from lomara.core.blobs import get_blob
-from lomara.core.learning_rates import set_default_learning_rate
-from lomara.core.members import create_head_rules, get_optimizer
-from lomara.core.privacy import compute_noise_deviation
+from lomara.core.jobs.members import create_head_rules, get_optimizer
+from lomara.core.rounds.learning_rates import set_default_learning_rate
+from lomara.core.rounds.statistics import plan_statistics
 from lomara.core.state import ClusterState, Job, Round, Worker
-from lomara.core.statistics import plan_statistics
+from lomara.core.tasks.privacy import compute_noise_deviation
 from lomara.leadership.credits import CreditLedger
 from lomara.leadership.manifests import encode_manifests
 from lomara.leadership.routing import assign_reducers

@@ -3,7 +3,7 @@
 from collections import Counter
 from typing import NamedTuple
 
-from lomara.core.sites import get_site_rules
+from lomara.core.boxes.site_rules import get_site_rules
 from lomara.protocol.box import Capacity
 from lomara.protocol.eligibility import find_unmet_condition, get_bundle_key, has_code, is_withdrawn
 from lomara.scheduling.fleet import BoxKind

@@ -26,13 +26,14 @@ from lomara.core.commands import (
     StopCancelledLeases,
 )
 from lomara.core.context import Context
+from lomara.core.jobs.splits import plan_member_split
 from lomara.core.machine import apply_command
-from lomara.core.norm_sample import MAX_SAMPLE_SIZE
 from lomara.core.observer import ObserverPair
-from lomara.core.splits import plan_member_split
 from lomara.core.state import ClusterState, Job, Lease
+from lomara.core.updates.norm_sample import MAX_SAMPLE_SIZE
 from lomara.grouping.decision import decide_split, explain_split
 from lomara.leadership.aggregation import AggregationDispatcher
+from lomara.leadership.credit_allocation import CreditAllocator
 from lomara.leadership.credits import CreditLedger
 from lomara.leadership.deletions import DeletionQueue
 from lomara.leadership.expiry import ExpiryQueue
@@ -49,7 +50,6 @@ from lomara.leadership.repair import Redundancy, Repairer
 from lomara.leadership.retirement import BoxRetirement
 from lomara.leadership.scheduler_guard import SchedulerGuard
 from lomara.leadership.sessions import SessionMonitor, create_directory
-from lomara.leadership.shortage import CreditAllocator
 from lomara.leadership.unreadable_blobs import UnreadableBlobMonitor
 from lomara.protocol.api import ServerResource, ShareStatus
 from lomara.protocol.errors import LomaraError

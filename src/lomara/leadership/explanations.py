@@ -4,11 +4,11 @@ import math
 
 import numpy as np
 
-from lomara.core.demand import is_waiting_for_members
+from lomara.core.jobs.demand import is_waiting_for_members
 from lomara.core.state import Job, Task
 from lomara.leadership.availability import FAILING, count_unavailable_boxes, describe_causes
-from lomara.leadership.obstacles import find_obstacle
-from lomara.leadership.outlook import get_outlook, is_limited_by_failures
+from lomara.leadership.feasibility import find_obstacle
+from lomara.leadership.share_estimation import get_outlook, is_limited_by_failures
 from lomara.protocol.api import ShareStatus
 from lomara.scheduling import policy
 from lomara.scheduling.jobs import JobState

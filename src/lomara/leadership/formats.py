@@ -10,7 +10,7 @@ import msgspec
 
 from lomara.core.commands import Command
 from lomara.core.state import FORMAT_VERSION, ClusterState
-from lomara.leadership.checksums import add_header, extract_payload
+from lomara.leadership.format_headers import add_header, extract_payload
 from lomara.protocol.errors import LomaraError
 
 _encoder = msgspec.msgpack.Encoder()

@@ -10,8 +10,8 @@ from itertools import islice
 
 from msgspec.structs import replace
 
-from lomara.core.demand import can_publish, get_open_version
-from lomara.core.rounds import get_end_time, is_abort_due
+from lomara.core.jobs.demand import can_publish, get_open_version
+from lomara.core.rounds.sealing import get_end_time, is_abort_due
 from lomara.core.state import ClusterState, Job
 from lomara.protocol import link
 from lomara.protocol.errors import LomaraError

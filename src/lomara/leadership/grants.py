@@ -7,14 +7,14 @@ from collections.abc import Hashable, Iterable, Iterator
 from msgspec.structs import replace
 
 from lomara.core.blobs import get_blob
-from lomara.core.jobs import combine_specs, list_scalars
-from lomara.core.leases import get_lease_jobs
-from lomara.core.limits import create_limits
-from lomara.core.members import list_buffer_tensors
-from lomara.core.rounds import get_end_time
-from lomara.core.slices import list_changed_slices
+from lomara.core.jobs.composition import combine_specs, list_scalars
+from lomara.core.jobs.members import list_buffer_tensors
+from lomara.core.leases.lifecycle import get_lease_jobs
+from lomara.core.leases.slices import list_changed_slices
+from lomara.core.rounds.sealing import get_end_time
 from lomara.core.state import ClusterState, Lease, Worker
-from lomara.core.task_records import list_lease_records
+from lomara.core.tasks.records import list_lease_records
+from lomara.core.updates.limits import create_limits
 from lomara.protocol.identifiers import FIRST_HISTORY_ID, UNASSIGNED_TASK_ID
 from lomara.protocol.limits import UpdateLimits
 from lomara.protocol.link import (

@@ -5,7 +5,7 @@ from collections.abc import Mapping
 import msgspec
 from msgspec.structs import replace
 
-from lomara.core.members import compute_head_total_weight, find_member_weight
+from lomara.core.jobs.members import compute_head_total_weight, find_member_weight
 from lomara.core.state import Job, ManifestEntry, Round
 
 

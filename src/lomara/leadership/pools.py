@@ -2,7 +2,7 @@
 
 from collections import Counter, defaultdict
 
-from lomara.core.rounds import get_end_time
+from lomara.core.rounds.sealing import get_end_time
 from lomara.core.state import Box, ClusterState, Job, Worker
 from lomara.leadership.credits import CreditLedger
 from lomara.leadership.routing import UploadRouter

@@ -4,7 +4,7 @@ from collections.abc import Callable, Collection, Iterator
 from itertools import islice
 
 from lomara.core.commands import MoveLease
-from lomara.core.leases import get_lease_jobs
+from lomara.core.leases.lifecycle import get_lease_jobs
 from lomara.core.state import ClusterState, Job, Lease
 from lomara.leadership.credits import CreditLedger
 

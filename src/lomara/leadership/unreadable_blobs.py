@@ -3,8 +3,8 @@
 from collections.abc import Iterator
 
 from lomara.core.commands import PreemptLease, SetUnreadableBlobs
-from lomara.core.inputs import get_bundle_blob_id
-from lomara.core.leases import get_job_leases
+from lomara.core.jobs.inputs import get_bundle_blob_id
+from lomara.core.leases.lifecycle import get_job_leases
 from lomara.core.state import ClusterState
 from lomara.leadership.inventories import InventoryMonitor
 

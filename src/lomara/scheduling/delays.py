@@ -9,7 +9,7 @@ from typing import NamedTuple
 import numpy as np
 
 from lomara.core.commands import DelayRound
-from lomara.core.rounds import MAX_ROUND_FACTOR, iterate_last_round_leases
+from lomara.core.rounds.sealing import MAX_ROUND_FACTOR, iterate_last_round_leases
 from lomara.core.state import ClusterState
 from lomara.scheduling import policy
 from lomara.scheduling.fleet import BoxState, Fleet

@@ -4,9 +4,9 @@ import math
 from collections.abc import Mapping
 from operator import attrgetter
 
-from lomara.core.evaluation_state import PendingEvaluation
+from lomara.core.evaluations.state import PendingEvaluation
+from lomara.core.evaluations.strata import can_evaluate
 from lomara.core.state import ClusterState
-from lomara.core.strata import can_evaluate
 from lomara.scheduling import policy
 from lomara.scheduling.estimates import estimate_evaluation_seconds, estimate_fixed_seconds
 from lomara.scheduling.fleet import BoxState, HeldLease

@@ -10,7 +10,7 @@ import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
-from lomara.core.sites import get_declared_capacity
+from lomara.core.boxes.site_rules import get_declared_capacity
 from lomara.core.state import Box, Lease
 from lomara.protocol.box import Capacity
 from lomara.scheduling.drf import FloatArray

@@ -3,8 +3,8 @@
 import math
 from collections import Counter
 
-from lomara.core.demand import get_open_version
-from lomara.core.rounds import MAX_ROUND_FACTOR, get_end_time
+from lomara.core.jobs.demand import get_open_version
+from lomara.core.rounds.sealing import MAX_ROUND_FACTOR, get_end_time
 from lomara.core.state import ClusterState, Job
 from lomara.protocol.box import Capacity
 from lomara.scheduling import policy

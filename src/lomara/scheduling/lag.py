@@ -6,7 +6,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from lomara.core.rounds import MAX_ROUND_FACTOR
+from lomara.core.rounds.sealing import MAX_ROUND_FACTOR
 from lomara.scheduling import policy
 from lomara.scheduling.contention import project_contended_lag
 from lomara.scheduling.drf import Claim, FloatArray, compute_drf_allocation

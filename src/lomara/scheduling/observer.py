@@ -4,8 +4,8 @@ import math
 from collections.abc import Callable, Iterable
 from itertools import islice
 
-from lomara.core.demand import is_waiting_for_members
-from lomara.core.inputs import find_unreadable_inputs
+from lomara.core.jobs.demand import is_waiting_for_members
+from lomara.core.jobs.inputs import find_unreadable_inputs
 from lomara.core.observer import StateObserver, StopReason
 from lomara.core.state import Box, ClusterState, Job, Lease
 from lomara.protocol.box import Release

@@ -4,9 +4,9 @@ import math
 
 from msgspec import Struct
 
-from lomara.core.evaluation_state import VersionKey
-from lomara.core.leases import get_base_version
-from lomara.core.rounds import MAX_ROUND_FACTOR
+from lomara.core.evaluations.state import VersionKey
+from lomara.core.leases.lifecycle import get_base_version
+from lomara.core.rounds.sealing import MAX_ROUND_FACTOR
 from lomara.scheduling import policy
 from lomara.scheduling.estimates import (
     count_megabits,

@@ -21,7 +21,7 @@ def plant_single_copy():
 
 def plant_double_count():
     """Add a round's first sum to the model twice. The manifest stays correct."""
-    from lomara.core import updates
+    from lomara.core.updates import commit as updates
 
     original = updates._add_sum
 
@@ -55,7 +55,7 @@ def plant_thin_round():
     """Seal a round whose time is up, whatever its minimum."""
     from msgspec.structs import replace
 
-    from lomara.core import rounds
+    from lomara.core.rounds import sealing as rounds
 
     original = rounds.advance_round
 
@@ -68,7 +68,7 @@ def plant_thin_round():
 
 def plant_stale_read():
     """Answer "latest" from a cache."""
-    from lomara.coordinator.api import version_operations
+    from lomara.coordinator.api.operations import versions as version_operations
 
     original = version_operations.select_version
     cache = {}
@@ -84,7 +84,7 @@ def plant_over_lease():
     """Count one slot more than each box declares, with the compute and uplink for it."""
     from msgspec.structs import replace
 
-    from lomara.core import sites
+    from lomara.core.boxes import site_rules as sites
 
     original = sites.set_declared_capacity
 
@@ -103,7 +103,7 @@ def plant_over_lease():
 
 if "lomara.coordinator.server" in sys.orig_argv:
     import lomara.coordinator.api.routes
-    import lomara.coordinator.driver  # noqa: F401
+    import lomara.coordinator.replication.driver  # noqa: F401
 
     for bug in os.environ["PLANTED_BUGS"].split():
         globals()[f"plant_{bug}"]()

@@ -14,7 +14,7 @@ from lomara.config import NodeConfig
 from lomara.coordinator.api.access import can_access_site, can_access_tenant
 from lomara.core.commands import Command
 from lomara.core.state import ClusterState, Task
-from lomara.core.tasks import get_task
+from lomara.core.tasks.administration import get_task
 from lomara.leadership.controller import Controller
 from lomara.protocol import api
 from lomara.protocol.errors import LomaraError

@@ -20,13 +20,13 @@ from lomara.coordinator.access_recorder import (
 )
 from lomara.coordinator.api.access import check_revocation, get_role
 from lomara.coordinator.api.calls import Action, Call, Envelope, Query, TimeBounds
-from lomara.coordinator.api.repetitions import (
+from lomara.coordinator.api.idempotency import (
     check_not_outdated,
     check_not_refused,
     find_earlier_response,
     list_refusal_commands,
 )
-from lomara.coordinator.driver import Driver
+from lomara.coordinator.replication.driver import Driver
 from lomara.core.commands import RecordAudit
 from lomara.core.state import AuditEntry
 from lomara.protocol import api

@@ -12,18 +12,19 @@ from aiohttp import web
 
 from lomara.config import SUPERVISOR_PORT, UNSAVED_CLUSTER_PROBLEM, NodeConfig
 from lomara.consensus.peers import SupervisorClient, read_advice
-from lomara.coordinator.api import cluster_operations, task_operations
 from lomara.coordinator.api.access import can_access_site, can_access_tenant, check_revocation
 from lomara.coordinator.api.arrivals import ARRIVAL_TIME_KEY
 from lomara.coordinator.api.calls import Envelope, TimeBounds, list_accessible_tasks
 from lomara.coordinator.api.forwarding import POLL_INTERVAL_SECONDS, LeaderForwarder
-from lomara.coordinator.api.gateway_operations import list_shared_addresses
+from lomara.coordinator.api.operations import cluster as cluster_operations
+from lomara.coordinator.api.operations import tasks as task_operations
+from lomara.coordinator.api.operations.gateways import list_shared_addresses
 from lomara.coordinator.api.requests import decode_query
 from lomara.coordinator.dashboard.fleet import FleetCounter, list_sites
-from lomara.coordinator.dashboard.history import ShareRecorder, ShareSample
+from lomara.coordinator.dashboard.recent_shares import ShareRecorder, ShareSample
 from lomara.coordinator.dashboard.tenants import list_tenants
-from lomara.coordinator.driver import Driver
-from lomara.coordinator.upgrade import describe_outdated_peers, list_outdated_nodes
+from lomara.coordinator.replication.driver import Driver
+from lomara.coordinator.replication.upgrade import describe_outdated_peers, list_outdated_nodes
 from lomara.coordinator.zones import assess_zones
 from lomara.core.state import FORMAT_VERSION
 from lomara.protocol import api

@@ -9,8 +9,8 @@ from prometheus_client.registry import Collector
 
 from lomara.config import NodeConfig
 from lomara.consensus.peers import read_advice
-from lomara.coordinator.api.cluster_operations import summarize_cluster
-from lomara.coordinator.driver import Driver
+from lomara.coordinator.api.operations.cluster import summarize_cluster
+from lomara.coordinator.replication.driver import Driver
 from lomara.coordinator.zones import assess_zones
 from lomara.leadership.controller import Controller
 from lomara.protocol import api

@@ -11,26 +11,24 @@ from aiohttp import hdrs, web
 
 from lomara.config import NodeConfig
 from lomara.coordinator.access_recorder import ACCESS_RECORD_PATH, AccessUpdate
-from lomara.coordinator.api import (
-    blob_operations,
-    bundle_operations,
-    cluster_operations,
-    credential_operations,
-    gateway_operations,
-    recovery_operations,
-    site_operations,
-    task_operations,
-    usage_operations,
-    version_operations,
-)
 from lomara.coordinator.api.access import RateLimiter, authorize_request, check_coordinator
 from lomara.coordinator.api.arrivals import ARRIVAL_TIME_KEY, ArrivalClock
-from lomara.coordinator.api.backup import REPLICA_PATH, SnapshotExporter
 from lomara.coordinator.api.calls import Envelope
 from lomara.coordinator.api.forwarding import FORWARDING_PATH, LeaderForwarder
 from lomara.coordinator.api.local_handlers import PROBE_PATH, SAMPLES_PATH, LocalHandlers, Probe
 from lomara.coordinator.api.metrics import ApiMetrics
 from lomara.coordinator.api.openapi import create_openapi_document
+from lomara.coordinator.api.operations import blobs as blob_operations
+from lomara.coordinator.api.operations import bundles as bundle_operations
+from lomara.coordinator.api.operations import cluster as cluster_operations
+from lomara.coordinator.api.operations import credentials as credential_operations
+from lomara.coordinator.api.operations import gateways as gateway_operations
+from lomara.coordinator.api.operations import recovery as recovery_operations
+from lomara.coordinator.api.operations import sites as site_operations
+from lomara.coordinator.api.operations import tasks as task_operations
+from lomara.coordinator.api.operations import usage as usage_operations
+from lomara.coordinator.api.operations import versions as version_operations
+from lomara.coordinator.api.operations.backup import REPLICA_PATH, SnapshotExporter
 from lomara.coordinator.api.requests import create_envelope
 from lomara.coordinator.api.transfers import BlobTransfers
 from lomara.coordinator.dashboard.assets import (
@@ -38,8 +36,8 @@ from lomara.coordinator.dashboard.assets import (
     SECURITY_HEADERS,
     create_asset_response,
 )
-from lomara.coordinator.driver import Driver
-from lomara.coordinator.isolation import resign_when_cut_from_site, resign_when_isolated
+from lomara.coordinator.replication.driver import Driver
+from lomara.coordinator.replication.isolation import resign_when_cut_from_site, resign_when_isolated
 from lomara.coordinator.responses import create_error_response
 from lomara.protocol import api, routes
 from lomara.protocol.errors import LomaraError

@@ -1,9 +1,13 @@
 """Why a running task publishes no version, whatever share it holds."""
 
-from lomara.coordinator.api.recovery_operations import describe_unreadable_inputs
-from lomara.core.demand import get_latest_version, is_waiting_for_members
-from lomara.core.evaluation_retries import list_failing_boxes
-from lomara.core.members import count_member_boxes, count_reported_boxes, find_member_below_minimum
+from lomara.coordinator.api.operations.recovery import describe_unreadable_inputs
+from lomara.core.evaluations.retries import list_failing_boxes
+from lomara.core.jobs.demand import get_latest_version, is_waiting_for_members
+from lomara.core.jobs.members import (
+    count_member_boxes,
+    count_reported_boxes,
+    find_member_below_minimum,
+)
 from lomara.core.state import ClusterState, Job, Task
 from lomara.leadership.availability import FAILING
 from lomara.leadership.explanations import describe_incomplete_family

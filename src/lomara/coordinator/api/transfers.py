@@ -18,12 +18,12 @@ from aiohttp import web
 from aiohttp.http_exceptions import LineTooLong
 
 from lomara.config import NodeConfig
-from lomara.coordinator.api import blob_operations
 from lomara.coordinator.api.accountant import plan_budget
 from lomara.coordinator.api.arrivals import ARRIVAL_TIME_KEY
-from lomara.coordinator.api.blob_operations import BlobLocation, StorageTargets
 from lomara.coordinator.api.calls import Envelope
 from lomara.coordinator.api.forwarding import LeaderForwarder
+from lomara.coordinator.api.operations import blobs as blob_operations
+from lomara.coordinator.api.operations.blobs import BlobLocation, StorageTargets
 from lomara.coordinator.api.requests import (
     CLIENT_TIMEOUT_SECONDS,
     compute_request_id,

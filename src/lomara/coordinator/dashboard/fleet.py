@@ -7,8 +7,8 @@ from collections.abc import Iterable
 
 from msgspec.structs import replace
 
+from lomara.core.boxes.site_rules import get_site_rules
 from lomara.core.site_state import TaskRecord
-from lomara.core.sites import get_site_rules
 from lomara.core.state import Box, ClusterState, TaskKey
 from lomara.protocol import api
 

@@ -6,7 +6,7 @@ import numpy as np
 
 from lomara.coordinator.dashboard.fleet import RESOURCE_NAMES, FleetTotals
 from lomara.core.state import ClusterState
-from lomara.core.usage import compute_fractions
+from lomara.core.tasks.usage import compute_fractions
 from lomara.protocol import api
 from lomara.protocol.tensors import Array
 from lomara.protocol.usage_api import TenantList, TenantStatus

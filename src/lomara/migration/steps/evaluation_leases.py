@@ -1,6 +1,6 @@
 """Ends the evaluations that have no committed result, so that each gets a lease of its own."""
 
-from lomara.core.evaluation_state import MAX_FAILURE_COUNT, OpenEvaluation, ReservedMean
+from lomara.core.evaluations.state import MAX_FAILURE_COUNT, OpenEvaluation, ReservedMean
 from lomara.core.state import ClusterState, JobDemand
 from lomara.migration.frozen.core import state as frozen
 from lomara.migration.frozen.core.context import Context as FrozenContext

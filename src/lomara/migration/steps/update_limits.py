@@ -2,8 +2,8 @@
 
 from statistics import median_low
 
-from lomara.core.limits import record_training_grant
 from lomara.core.state import ClusterState
+from lomara.core.updates.limits import record_training_grant
 from lomara.migration.frozen.core import outliers
 from lomara.migration.frozen.core import state as frozen
 from lomara.migration.frozen.core.context import Context as FrozenContext

@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass, field
 
-from lomara.core.updates import GATEWAY_RESTART_SECONDS
+from lomara.core.updates.commit import GATEWAY_RESTART_SECONDS
 from lomara.leadership.controller import Controller
 from lomara.protocol import link
 from lomara.protocol.box import Resolve

@@ -1,0 +1,1 @@
+"""The operations that the leader runs for the HTTP API, by entity."""

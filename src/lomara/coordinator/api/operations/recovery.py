@@ -1,0 +1,136 @@
+"""Operations on a task that needs blobs which no live node can read."""
+
+from lomara.coordinator.api.access import can_access_tenant
+from lomara.coordinator.api.calls import Action, Call, Change, Query
+from lomara.core.commands import RecoverTask
+from lomara.core.jobs.demand import get_latest_version
+from lomara.core.jobs.inputs import find_unreadable_inputs
+from lomara.core.state import ClusterState, Job, Task
+from lomara.core.tasks.recovery import GroupRecovery, find_model_version, plan_recovery
+from lomara.protocol.errors import LomaraError
+from lomara.protocol.recovery_api import RecoveryRequest, TaskLoss, TaskRecovery
+
+_BUNDLE_REMEDY = "push the same files again with `lomara bundle push`"
+
+
+def describe_unreadable_inputs(state: ClusterState, task: Task) -> str:
+    """Return the cause of the task's stall and its remedies, or an empty string."""
+    inputs = find_unreadable_inputs(state, state.jobs[task.job])
+    if not inputs:
+        return ""
+    kinds, blobs = list(dict.fromkeys(inputs.values())), [state.blobs[key] for key in inputs]
+    holders = sorted({node for blob in blobs for node in (*blob.copies, *blob.former_holders)})
+    remedies = [_BUNDLE_REMEDY] if "bundle" in kinds else []
+    if find_model_version(state, task) is None:
+        remedies = [
+            "restore a backup or submit a copy of the model as a new task, because no version is "
+            "readable from which `lomara task recover` could continue"
+        ]
+    elif kinds != ["bundle"]:
+        remedies.append(
+            f"continue with `lomara task recover {task.spec.name} --accept-data-loss`, which "
+            "without that option only lists the loss"
+        )
+    cause = f"no live node can read its {' or '.join(kinds)}"
+    if not holders:
+        return f"{cause}; {', and '.join(remedies)}"
+    return (
+        f"{cause}. It resumes by itself when a copy returns on {' or '.join(holders)}. "
+        f"If every copy is lost, {', and '.join(remedies)}"
+    )
+
+
+def _list_losses(group: GroupRecovery, latest: int) -> list[TaskLoss]:
+    if (number := group.model_version) is None:
+        return []
+    return [
+        TaskLoss(
+            task=name,
+            model_version=number,
+            restored_version=latest + 1 if number < latest else None,
+            lost_versions=list(range(number + 1, latest + 1)),
+            lost_leases=group.lost_leases,
+            kept_update_count=group.kept_update_count,
+            is_optimizer_state_lost=group.resets_optimizer,
+        )
+        for name in group.tasks
+    ]
+
+
+def _describe_limit(task: Task, job: Job, restored_version: int) -> str:
+    """Return a warning if the restored version counts against a limit of the task."""
+    name = task.spec.name
+    if budget := task.info.privacy:
+        return (
+            f"the lost versions and version {restored_version} count toward the privacy budget of "
+            f"{name}, which still ends at version {budget.last_version}"
+        )
+    if restored_version == job.spec.max_versions:
+        return (
+            f"version {restored_version} is the last of {name}; to train on, run "
+            f"`lomara task update {name} max_versions=NUMBER`"
+        )
+    return ""
+
+
+def preview_recovery(call: Call) -> TaskRecovery:
+    state, task = call.state, call.get_task()
+    job, name = state.jobs[task.job], task.spec.name
+    node_count = len({info.node for info in state.list_node_workers()})
+    if node_count < state.copy_count:  # Which blobs are unreadable is not decided meanwhile.
+        raise LomaraError(
+            "conflict",
+            f"no task can continue with {node_count} live aggregator nodes; first start or "
+            f"replace nodes until there are {state.copy_count}",
+        )
+    groups, latest = plan_recovery(state, task), get_latest_version(state, job)
+    if groups and not all(can_access_tenant(call.identity, tenant) for tenant in job.tenants):
+        raise LomaraError(
+            "forbidden",
+            f"task {name!r} is merged with another tenant's task, whose updates a recovery would "
+            "discard too. Ask an operator, or pause the task first, which splits it off",
+        )
+    losses = [loss for group in groups for loss in _list_losses(group, latest)]
+    warnings = [
+        _describe_limit(state.tasks[loss.task], job, loss.restored_version)
+        for loss in losses
+        if loss.restored_version is not None
+    ]
+    if len(groups) > 1:
+        partition = " | ".join(",".join(group.tasks) for group in groups)
+        warnings.append(f"the merged tasks have no common latest model, and split: {partition}")
+    warnings += [
+        f"no version of {group.tasks[0]} is readable, so it stays stalled"
+        for group in groups
+        if group.model_version is None
+    ]
+    if "bundle" in find_unreadable_inputs(state, job).values():
+        message = f"no live node can read bundle {job.spec.bundle}; {_BUNDLE_REMEDY}"
+        if not groups:
+            raise LomaraError("conflict", message)
+        warnings.append(message)
+    return TaskRecovery(name, losses, [warning for warning in warnings if warning])
+
+
+def recover_task(call: Call) -> Change:
+    recovery = preview_recovery(call)
+    name = recovery.task
+    if not call.decode_body(RecoveryRequest).accept_data_loss:
+        raise LomaraError(
+            "invalid",
+            "a recovery discards what no live node can read, even if a stopped node holds it; "
+            "expected accept_data_loss to be true",
+        )
+    if not recovery.losses:
+        return Change([], name, "nothing was lost", recovery, is_response_stored=True)
+    detail = "; ".join(
+        f"task={loss.task} model_version={loss.model_version} "
+        f"lost_version_count={len(loss.lost_versions)} lost_update_count={len(loss.lost_leases)} "
+        f"is_optimizer_state_lost={loss.is_optimizer_state_lost}"
+        for loss in recovery.losses
+    )
+    return Change([RecoverTask(name)], name, detail, recovery, is_response_stored=True)
+
+
+QUERIES: tuple[Query, ...] = (preview_recovery,)
+ACTIONS: tuple[Action, ...] = (recover_task,)

@@ -1,0 +1,194 @@
+"""What a site's administrator sees and decides."""
+
+import time
+from typing import Any
+
+from msgspec.structs import replace
+
+from lomara.coordinator.api.calls import Action, Call, Change, Query
+from lomara.coordinator.site_hours import is_outside_hours
+from lomara.core.boxes.site_rules import get_declared_capacity, get_site_rules
+from lomara.core.commands import SetSiteRules
+from lomara.core.site_state import SiteUse, get_record_key
+from lomara.core.state import Box, ClusterState, Task
+from lomara.core.tasks.administration import get_task
+from lomara.core.tasks.records import get_records, is_current_record
+from lomara.protocol import site_api
+from lomara.protocol.eligibility import get_withdrawal_key
+from lomara.protocol.errors import LomaraError
+from lomara.protocol.site_api import SiteRules
+from lomara.protocol.spec_encoding import convert_to_table
+from lomara.protocol.tasks import TaskSpec
+
+MAX_WITHDRAWAL_COUNT = 256
+# Every release's list of a site's tasks has these keys, which convert_to_table omits if null.
+_NULLABLE_SPEC_KEYS = ("bundle", "privacy", "best_metric", "best_mode")
+
+
+def check_site_exists(state: ClusterState, site: str, advice: str) -> None:
+    """Refuse a mistyped name, with which withdrawing access would only seem to succeed."""
+    if not (
+        site in state.site_rules
+        or site in state.enrolled_boxes.values()
+        or any(token.site == site for token in state.enrolment_tokens.values())
+        or any(box.site == site for box in state.boxes.values())
+    ):
+        raise LomaraError("not_found", f"site {site!r} has no boxes and no tokens; {advice}")
+
+
+def get_rules(call: Call) -> SiteRules:
+    """Return the rules of the path's site, if the caller may administer it."""
+    site = call.parameters["site"]
+    call.check_site(site)
+    if call.identity.role != "site_admin":  # An administrator may set rules before any box enrols.
+        check_site_exists(call.state, site, "check the name")
+    return get_site_rules(call.state, site)
+
+
+def change_rules(call: Call, detail: str = "", **fields: Any) -> Change:
+    site = call.parameters["site"]
+    return Change([SetSiteRules(site, replace(get_rules(call), **fields))], site, detail)
+
+
+def get_site(call: Call) -> SiteRules:
+    return get_rules(call)
+
+
+def pause_site(call: Call) -> Change:
+    return change_rules(call, is_paused=True)
+
+
+def resume_site(call: Call) -> Change:
+    return change_rules(call, is_paused=False)
+
+
+def set_site_hours(call: Call) -> Change:
+    hours = call.decode_body(site_api.AllowedHours)
+    detail = f"windows={list(hours.windows)} time_zone={hours.time_zone}"
+    is_outside = is_outside_hours(hours, time.time())
+    return change_rules(call, detail, hours=hours, is_outside_hours=is_outside)
+
+
+def withdraw_site(call: Call) -> Change:
+    rules, spec = get_rules(call), get_task(call.state, call.parameters["task"]).spec
+    withdrawals = {*rules.withdrawals, get_withdrawal_key(spec.tenant, spec.name)}
+    if len(withdrawals) > MAX_WITHDRAWAL_COUNT:
+        raise LomaraError(
+            "too_large", f"the site has {MAX_WITHDRAWAL_COUNT} withdrawals; rejoin deleted tasks"
+        )
+    return change_rules(call, f"task={spec.name}", withdrawals=tuple(sorted(withdrawals)))
+
+
+def rejoin_site(call: Call) -> Change:
+    rules, name = get_rules(call), call.parameters["task"]
+    tenant, task = call.decode_body(site_api.RejoinRequest).tenant, call.state.tasks.get(name)
+    keys = [key for key in rules.withdrawals if key.partition("/")[2] == name]
+    if task and tenant in (None, task.spec.tenant):
+        keys = [get_withdrawal_key(task.spec.tenant, name)]
+    elif tenant:
+        keys = [key for key in keys if key == get_withdrawal_key(tenant, name)]
+    if not keys:
+        owner = f" of tenant {tenant!r}" if tenant else ""
+        raise LomaraError("not_found", f"task {name!r}{owner} does not exist")
+    if len(keys) > 1:
+        raise LomaraError(
+            "conflict", f"the site has withdrawn from {', '.join(keys)}; choose one with --tenant"
+        )
+    withdrawals = tuple(key for key in rules.withdrawals if key not in keys)
+    return change_rules(call, f"task={name}", withdrawals=withdrawals)
+
+
+def list_site_boxes(call: Call) -> site_api.BoxList:
+    get_rules(call)
+    state, site = call.state, call.parameters["site"]
+    names = {name for name, box_site in state.enrolled_boxes.items() if box_site == site}
+    names.update(box.name for box in _list_boxes(state, site))
+    revoked_names = names if site in state.revoked["site"] else set(state.revoked["box"])
+    return site_api.BoxList(
+        [_describe_box(state, name, name in revoked_names) for name in sorted(names)]
+    )
+
+
+def _list_boxes(state: ClusterState, site: str) -> list[Box]:
+    return [box for box in state.boxes.values() if box.site == site]
+
+
+def _describe_box(state: ClusterState, name: str, is_revoked: bool) -> site_api.BoxStatus:
+    box = state.boxes.get(name)
+    if box is None:
+        return site_api.BoxStatus(name, False, is_revoked, None)
+    declared = get_declared_capacity(box)
+    # The conversion is late by every later outage, in which cluster time stands still.
+    offline_wall_time = box.offline_wall_time or state.get_wall_time(box.offline_time)
+    return site_api.BoxStatus(
+        name=name,
+        is_online=box.worker is not None,
+        is_revoked=is_revoked,
+        offline_wall_time=None if box.worker else offline_wall_time,
+        slot_count=declared.slot_count,
+        datasets=declared.datasets,
+        trainers=declared.trainers,
+        runs_bundles=declared.bundles != (),
+        running_tasks=[
+            name for x in box.leases.values() if x.running and not x.suspended for name in x.tasks
+        ],
+    )
+
+
+def list_site_tasks(call: Call) -> site_api.SiteTaskList:
+    """List what has run at the site, then the active tasks that ask for its data."""
+    rules, state, site = get_rules(call), call.state, call.parameters["site"]
+    tasks = {get_record_key(name, task.id): task for name, task in state.tasks.items()}
+    items = []
+    for key, records in state.task_records.items():
+        task = tasks.get(key)
+        for record in records:
+            if use := record.sites.get(site):
+                is_current = task and record is records[-1] and is_current_record(record, task)
+                status = "deleted" if task is None else task.status if is_current else "replaced"
+                items.append(_describe_task(rules, key.partition("/")[2], status, record.spec, use))
+    offers = {
+        (capacity.datasets, capacity.tenants)
+        for capacity in map(get_declared_capacity, _list_boxes(state, site))
+    }
+    for task in tasks.values():
+        spec = task.spec
+        if (
+            task.status in ("running", "paused")
+            and not _has_run(state, task, site)
+            and any(
+                spec.dataset in datasets and (tenants is None or spec.tenant in tenants)
+                for datasets, tenants in offers
+            )
+        ):
+            items.append(
+                _describe_task(rules, task.id, task.status, spec, SiteUse(0, 0, None, None))
+            )
+    return site_api.SiteTaskList(items)
+
+
+def _has_run(state: ClusterState, task: Task, site: str) -> bool:
+    """Return whether the task's current spec has been leased at the site."""
+    latest_records = get_records(state, task)[-1:]
+    return any(site in item.sites and is_current_record(item, task) for item in latest_records)
+
+
+def _describe_task(
+    rules: SiteRules, task_id: str, status: str, spec: TaskSpec, use: SiteUse
+) -> site_api.SiteTask:
+    is_approved = spec.bundle is None or spec.bundle in rules.approvals
+    return site_api.SiteTask(
+        id=task_id,
+        status=status,
+        spec=dict.fromkeys(_NULLABLE_SPEC_KEYS) | convert_to_table(spec),
+        is_withdrawn=get_withdrawal_key(spec.tenant, spec.name) in rules.withdrawals,
+        needs_approval=status in ("running", "paused") and not is_approved,
+        lease_count=use.lease_count,
+        update_count=use.update_count,
+        first_wall_time=use.first_wall_time,
+        last_wall_time=use.last_wall_time,
+    )
+
+
+QUERIES: tuple[Query, ...] = (get_site, list_site_boxes, list_site_tasks)
+ACTIONS: tuple[Action, ...] = (pause_site, resume_site, set_site_hours, withdraw_site, rejoin_site)

@@ -1,0 +1,1 @@
+"""The leader's links to the workers of nodes and gateways."""

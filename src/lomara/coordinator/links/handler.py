@@ -1,0 +1,157 @@
+"""The HTTP handler that accepts a worker's link and feeds its frames to the leader."""
+
+import asyncio
+import contextlib
+import logging
+from collections.abc import Callable
+from functools import partial
+
+import msgspec
+from aiohttp import WSMsgType, web
+
+from lomara.aggregator.tickets import TicketSigner
+from lomara.config import NodeConfig
+from lomara.coordinator.links.gateways import GatewayLink, GatewayRights
+from lomara.coordinator.links.workers import WorkerLink
+from lomara.coordinator.replication.driver import Driver
+from lomara.coordinator.replication.term import Term
+from lomara.leadership.controller import Controller
+from lomara.protocol.errors import LomaraError
+from lomara.protocol.link import FAILOVER_HEADER, LinkHello, ReportFrame, WorkerInfo
+from lomara.protocol.link_version import (
+    LINK_VERSION,
+    LINK_VERSION_HEADER,
+    LinkVersionError,
+    decode_hello,
+)
+from lomara.security.identity import get_peer_expiry_time, get_peer_identity
+
+MAX_FRAME_BYTES = 64 * 2**20
+MAX_GATEWAY_FRAME_BYTES = 16 * 2**20
+HELLO_TIMEOUT_SECONDS = 5.0
+
+logger = logging.getLogger(__name__)
+_frame_decoder = msgspec.msgpack.Decoder(ReportFrame)
+
+
+class DuplicateWorkerError(LomaraError):
+    def __init__(self, worker: WorkerInfo) -> None:
+        super().__init__(
+            "conflict",
+            f"another process is linked as {worker.name}, at {worker.control_address}, so this "
+            "one waits until it leaves; to run both, give each its own name and identity",
+        )
+
+
+async def handle_link(
+    driver: Driver, config: NodeConfig, request: web.Request
+) -> web.StreamResponse:
+    try:
+        identity = get_peer_identity(request)
+        if identity.role not in ("node", "gateway"):
+            raise web.HTTPForbidden(text="only a node or a gateway may open a link")
+        config.cluster.check_certificate(identity)
+    except LomaraError as error:
+        raise web.HTTPUnauthorized(text=error.message) from error
+    if identity.role == "gateway" and not identity.is_revoked(driver.controller.state.revoked):
+        driver.record_gateway_request(identity.scope)
+    if not driver.is_leader:
+        if identity.role == "node":
+            driver.record_link_request(identity.name)
+        headers = {FAILOVER_HEADER: "1"} if driver.is_failover_in_progress else None
+        # Workers probe many times a second, and a raised response would be a reference cycle.
+        return web.Response(status=503, text="this coordinator does not lead", headers=headers)
+    term = driver.get_term()
+    rights = None
+    if identity.role == "gateway":
+        signer = TicketSigner(config.ticket_secret)
+        expiry_time = get_peer_expiry_time(request)
+        rights = GatewayRights(driver.controller.state, identity, expiry_time, signer)
+        try:
+            rights.check_certificate()
+        except LomaraError as error:
+            raise web.HTTPForbidden(text=error.message) from error
+    max_bytes = MAX_GATEWAY_FRAME_BYTES if rights else MAX_FRAME_BYTES
+    socket = web.WebSocketResponse(max_msg_size=max_bytes, compress=False, timeout=0.1)
+    if not socket.can_prepare(request):
+        headers = {"Upgrade": "websocket", LINK_VERSION_HEADER: str(LINK_VERSION)}
+        return web.Response(status=426, text="this coordinator leads", headers=headers)
+    await socket.prepare(request)
+    peer = f"{identity.role} {identity.name}"
+    try:
+        message = await socket.receive(HELLO_TIMEOUT_SECONDS)
+        if message.type == WSMsgType.BINARY:
+            hello = decode_hello(message.data, peer, f"node {config.name}")
+            driver.upgrade.record_accepted_link(peer)
+            await serve_link(
+                term, socket, hello, rights, lambda: config.cluster.check_certificate(identity)
+            )
+    except (DuplicateWorkerError, LinkVersionError) as error:
+        if isinstance(error, LinkVersionError) and error.is_peer_outdated:
+            driver.upgrade.record_refused_link(peer)
+        with contextlib.suppress(ConnectionError, TimeoutError):
+            await socket.send_str(error.message)
+            await socket.receive(HELLO_TIMEOUT_SECONDS)  # A reset could discard the message.
+    except (LomaraError, TimeoutError, msgspec.DecodeError) as error:
+        if term.is_active:
+            logger.warning("ended the link of %s: %r", peer, error)
+    if request.transport:
+        request.transport.abort()
+    return socket
+
+
+async def serve_link(
+    term: Term,
+    socket: web.WebSocketResponse,
+    hello: LinkHello,
+    rights: GatewayRights | None = None,
+    check_peer: Callable[[], None] = lambda: None,
+) -> None:
+    """check_peer runs for each frame, and ends the link by raising LomaraError."""
+    if rights:
+        hello = rights.filter_hello(hello)
+    if (current := term.links.get(hello.info.name)) and current.session != hello.session:
+        term.submit(partial(_refuse_duplicate, worker_name=hello.info.name), wake=False)
+    name, session = hello.info.name, term.submit(partial(Controller.connect, hello=hello))
+    link = GatewayLink(socket, session, rights) if rights else WorkerLink(socket, session)
+    if replaced := term.links.get(name):
+        replaced.close()
+    term.links[name] = link
+    receiver = asyncio.create_task(_receive_frames(term, socket, name, session, rights, check_peer))
+    try:
+        await asyncio.wait([receiver, link.sender], return_when=asyncio.FIRST_COMPLETED)
+        if receiver.done():
+            receiver.result()
+    finally:
+        receiver.cancel()
+        link.close()
+        if term.links.get(name) is link:
+            del term.links[name]
+            if term.is_active:
+                term.submit(partial(Controller.disconnect, info=hello.info))
+
+
+def _refuse_duplicate(controller: Controller, worker_name: str) -> None:
+    """The link of a process that has ended is closed or silent, so a restart is not refused."""
+    if worker := controller.sessions.get_responsive_workers().get(worker_name):
+        raise DuplicateWorkerError(worker.info)
+
+
+async def _receive_frames(
+    term: Term,
+    socket: web.WebSocketResponse,
+    name: str,
+    session: str,
+    rights: GatewayRights | None,
+    check_peer: Callable[[], None],
+) -> None:
+    async for message in socket:
+        if message.type != WSMsgType.BINARY:
+            return
+        await term.wait_for_worker_capacity(name)
+        check_peer()
+        frame = _frame_decoder.decode(message.data)
+        if rights:
+            frame = rights.filter_frame(frame)
+        receive = partial(Controller.receive, worker_name=name, session=session, frame=frame)
+        term.submit(receive, wake=bool(frame.reports))

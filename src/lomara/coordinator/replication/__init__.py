@@ -1,0 +1,1 @@
+"""One replica of the log: following, taking over and leading."""

@@ -1,0 +1,289 @@
+"""Drives one replica: follow the log, take over from a silent leader, and lead."""
+
+import asyncio
+import logging
+import math
+import time
+from collections.abc import Callable
+from functools import partial
+from typing import TypeVar
+
+from lomara.config import NodeConfig
+from lomara.consensus.checksums import LogCorrupt
+from lomara.consensus.log import LeadershipLost, LogCompacted, LogTail, ReplicatedLog
+from lomara.coordinator.replication.snapshots import SnapshotWriter
+from lomara.coordinator.replication.takeover import MAX_TAKEOVER_SECONDS, TakeoverTimeout
+from lomara.coordinator.replication.term import Term
+from lomara.coordinator.replication.upgrade import Upgrade
+from lomara.core.commands import Command, RecordResignation
+from lomara.core.state import ClusterState
+from lomara.leadership.controller import Controller
+from lomara.leadership.formats import decode_batch, is_earlier_format
+from lomara.protocol.errors import LomaraError
+
+# Real seconds.
+POLL_INTERVAL_SECONDS = 0.08
+# After a read that showed progress. Each read costs the cluster about 7 ms of CPU.
+PROGRESS_POLL_INTERVAL_SECONDS = 0.2
+# After an etcd election, a healthy leader needs this long to append again.
+QUORUM_RECOVERY_SECONDS = 0.2
+# A failover is in progress when a quorum answers but the log has stood still for this long, and
+# for this many takeover timeouts afterwards, in which the workers link to the new leader.
+STALLED_LOG_SECONDS = 0.4
+FAILOVER_TIMEOUT_COUNT = 2
+# A coordinator that has resigned lets the others take over first, whatever their timeouts.
+RESIGNED_TAKEOVER_DELAY_SECONDS = MAX_TAKEOVER_SECONDS + 1
+# Its delay if the leader has failed instead of resigning. It may be the only possible successor.
+RESIGNED_FAILOVER_DELAY_SECONDS = 2 * PROGRESS_POLL_INTERVAL_SECONDS
+# A worker without a leader asks every coordinator more often than this.
+LINK_REQUEST_SECONDS = 2.0
+CORRUPTION_RETRY_SECONDS = 0.5
+
+Result = TypeVar("Result")
+logger = logging.getLogger(__name__)
+
+
+class Driver:
+    def __init__(
+        self,
+        config: NodeConfig,
+        log: ReplicatedLog,
+        on_state_discarded: Callable[[], None] = lambda: None,
+    ) -> None:
+        """on_state_discarded is called before each load. Only a collection frees the old state."""
+        self._on_state_discarded = on_state_discarded
+        self._config = config
+        self._log = log
+        self._snapshots = SnapshotWriter(config, log)
+        self._takeover = TakeoverTimeout()
+        self._index = 0  # Of the last applied batch.
+        # Since the head was last reached: where the log had a gap, and whether it was corrupt.
+        self._gap_index: int | None = None
+        self._has_read_corrupt_log = False
+        self._term: Term | None = None
+        self._failover_end_time = -math.inf
+        self._resignation_epoch = -math.inf
+        self._logged_resignation_epoch: int | None = None  # Of any coordinator.
+        self._link_request_times: dict[str, float] = {}  # Of the refused ones, by node.
+        self._gateway_request_times: dict[str, float] = {}  # Of all, by site.
+        self.controller = self._create_controller()
+        self.leader: str | None = None  # None while there is no quorum.
+        # Whether the state is committed, and has reached the log's head since it was loaded.
+        self.is_current_follower = False
+        self.upgrade = Upgrade(config)
+
+    def _create_controller(self) -> Controller:
+        """Every replica starts from the same state. The first leader logs the copy count."""
+        return Controller(ClusterState(copy_count=1, time_scale=self._config.cluster.time_scale))
+
+    @property
+    def is_leader(self) -> bool:
+        return self._term is not None and self._term.is_active
+
+    @property
+    def is_failover_in_progress(self) -> bool:
+        return asyncio.get_running_loop().time() < self._failover_end_time
+
+    def get_term(self) -> Term:
+        if self._term is None or not self._term.is_active:
+            raise LomaraError("no_quorum", f"no quorum: {self._config.name} does not lead")
+        return self._term
+
+    def record_link_request(self, node: str) -> None:
+        self._link_request_times[node] = time.monotonic()
+
+    def list_unlinked_nodes(self) -> list[str]:
+        """Return the nodes whose workers reach this follower, but no leader."""
+        return _list_recent_keys(self._link_request_times)
+
+    def record_gateway_request(self, site: str) -> None:
+        self._gateway_request_times[site] = time.monotonic()
+
+    def list_requesting_sites(self) -> list[str]:
+        """Return the sites with a gateway that is asking this coordinator for a link."""
+        return _list_recent_keys(self._gateway_request_times)
+
+    def resign(self, reason: str) -> None:
+        if self._term is not None:
+            self._resignation_epoch = self.controller.state.epoch
+            self._term.resign(reason)
+
+    async def execute(self, *commands: Command) -> None:
+        """Commit the commands in one batch, up to the first one that is refused."""
+        term = self.get_term()
+        try:
+            for command in commands:
+                term.submit(partial(Controller.apply, command=command))
+        finally:
+            # A refusal also reveals the state, so it too waits for the commit.
+            await term.wait_for_commit()
+
+    async def read(self, function: Callable[[Controller], Result]) -> Result:
+        """Return function(controller) once the state that it saw is committed.
+
+        The commit also proves that this node still led, so the read is linearizable. The result
+        must not share mutable objects with the state.
+        """
+        term = self.get_term()
+        try:
+            return function(self.controller)
+        finally:
+            await term.wait_for_commit(is_urgent=False)
+
+    async def run(self) -> None:
+        while True:
+            try:
+                await self._load()
+                epoch, clock_origin = await self._follow()
+            except LogCompacted as error:
+                if self._gap_index == self._index:  # No snapshot covers the missing batch.
+                    await self._avoid_corrupt_member(error)
+                self._gap_index = self._index
+                continue
+            except LogCorrupt as error:
+                await self._avoid_corrupt_member(error)
+                continue
+            finally:
+                self.is_current_follower = False
+            logger.info("leading", extra={"epoch": epoch, "index": self._index})
+            self._term = Term(
+                self._config, self._log, self.controller, self._snapshots, clock_origin
+            )
+            self.leader, self._failover_end_time = self._config.name, -math.inf
+            try:
+                await self._term.run(epoch, self._index)
+            except LeadershipLost as error:
+                logger.warning("leadership lost: %s", error)
+            self.leader = self._term = None
+
+    async def _avoid_corrupt_member(self, error: Exception) -> None:
+        self.leader, self.is_current_follower, self._has_read_corrupt_log = None, False, True
+        self._log.avoid_corrupt_member(str(error))
+        await asyncio.sleep(CORRUPTION_RETRY_SECONDS)
+
+    async def _load(self) -> None:
+        while True:
+            try:
+                snapshot, self._index = await self._log.load()
+            except LogCorrupt:
+                raise
+            except LomaraError:
+                self.leader = None
+                await asyncio.sleep(POLL_INTERVAL_SECONDS)
+            else:
+                self.controller = self._create_controller()
+                self.upgrade.discard_log()
+                self._on_state_discarded()
+                if snapshot:
+                    try:
+                        if is_earlier_format(snapshot):
+                            self.upgrade.load_snapshot(snapshot)
+                        else:
+                            self.controller = Controller.load(snapshot)
+                    except LomaraError as error:
+                        raise LogCorrupt(f"snapshot {self._index}: {error}") from error
+                return
+
+    async def _follow(self) -> tuple[int, float]:
+        """Apply the log until this node acquires an epoch.
+
+        Return that epoch, and the monotonic time at which the last batch was seen.
+        """
+        get_time = asyncio.get_running_loop().time
+        position = (-1, -1)
+        progress_time = quorum_time = get_time()
+        while True:
+            read_time, delay_seconds = get_time(), POLL_INTERVAL_SECONDS
+            try:
+                tail = await self._log.read(self._index)
+                has_leader = tail.leader not in ("", self._config.name)
+                self.leader = tail.leader if has_leader and not self.upgrade.is_pending else None
+                if position != (tail.epoch, tail.head_index):
+                    position, progress_time = (tail.epoch, tail.head_index), get_time()
+                await self._apply_tail(tail)
+                if self._index < tail.head_index:
+                    continue
+                if self._has_read_corrupt_log:
+                    self._log.request_member_repair()
+                self._gap_index, self._has_read_corrupt_log = None, False
+                self.is_current_follower = 0 < tail.epoch == self.controller.state.epoch
+                timeout = self._takeover.get_seconds(time.monotonic())
+                takeover_time = max(progress_time + timeout, quorum_time + QUORUM_RECOVERY_SECONDS)
+                takeover_time += self._get_resignation_delay_seconds(tail.epoch)
+                if read_time > progress_time + STALLED_LOG_SECONDS:
+                    self._failover_end_time = read_time + FAILOVER_TIMEOUT_COUNT * timeout
+                if progress_time >= read_time:
+                    delay_seconds = PROGRESS_POLL_INTERVAL_SECONDS
+                elif read_time <= takeover_time:
+                    delay_seconds = min(delay_seconds, takeover_time - get_time())
+                elif await self._take_over(tail, read_time - takeover_time):
+                    return tail.epoch + 1, progress_time
+            except (LogCompacted, LogCorrupt):
+                raise
+            except LomaraError:
+                self.leader, quorum_time, self._failover_end_time = None, get_time(), -math.inf
+            await asyncio.sleep(delay_seconds)
+
+    async def _take_over(self, tail: LogTail, overdue_seconds: float) -> bool:
+        if not self.upgrade.is_pending:
+            return await self._log.acquire(tail.epoch, tail.head_index)
+        if not await self.upgrade.may_take_over(overdue_seconds):
+            return False
+        # A leader that converted a large state within its epoch would be deposed meanwhile.
+        controller = self.upgrade.create_controller()
+        if not await self._log.acquire(tail.epoch, tail.head_index):
+            return False
+        self.controller = controller
+        self.upgrade.discard_log()
+        return True
+
+    def _get_resignation_delay_seconds(self, epoch: int) -> float:
+        """Order the successors of `epoch`, so that repeated resignations try every coordinator."""
+        election_count = epoch - self._resignation_epoch
+        if election_count == 0:  # Every live follower may have a delay too.
+            return 2 * RESIGNED_TAKEOVER_DELAY_SECONDS
+        if 0 < election_count < len(self._config.cluster.coordinators) - 1:
+            if epoch == self._logged_resignation_epoch:
+                return RESIGNED_TAKEOVER_DELAY_SECONDS
+            return RESIGNED_FAILOVER_DELAY_SECONDS
+        return 0.0
+
+    def _apply_batch(self, batch: bytes) -> None:
+        try:
+            if is_earlier_format(batch) and (self.upgrade.is_pending or self._index == 0):
+                self.leader = None
+                self.upgrade.replay_batch(batch)
+                return
+            commands = decode_batch(batch)
+        except LomaraError as error:
+            raise LogCorrupt(f"batch {self._index + 1}: {error}") from error
+        if self.upgrade.is_pending:
+            self.controller = self.upgrade.create_controller()
+            self.upgrade.discard_log()
+        state = self.controller.state
+        previous_time = state.time
+        try:
+            self.controller.replay(commands)
+        except LomaraError as error:
+            raise RuntimeError(f"cannot replay batch {self._index + 1}: {error}") from error
+        if commands == [RecordResignation()]:
+            self._logged_resignation_epoch = state.epoch
+        interval_seconds = state.clock.to_real_seconds(state.time - previous_time)
+        self._takeover.record_interval(interval_seconds, time.monotonic())
+
+    async def _apply_tail(self, tail: LogTail) -> None:
+        for batch in tail.batches:
+            self._apply_batch(batch)
+            self._index += 1
+            await asyncio.sleep(0)
+        if tail.batches and self._index == tail.head_index and not self.upgrade.is_pending:
+            start_cpu_seconds = time.thread_time()
+            snapshot = self._snapshots.encode_if_due(self.controller)
+            if snapshot:
+                self._takeover.snapshot_cpu_seconds = time.thread_time() - start_cpu_seconds
+                self._snapshots.start_saving(self._index, snapshot)
+
+
+def _list_recent_keys(request_times: dict[str, float]) -> list[str]:
+    min_time = time.monotonic() - LINK_REQUEST_SECONDS
+    return [key for key, request_time in request_times.items() if request_time >= min_time]

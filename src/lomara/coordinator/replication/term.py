@@ -1,0 +1,305 @@
+"""One term of leadership: plan, append to the log, then release the batch's effects."""
+
+import asyncio
+import contextlib
+import logging
+import time
+from collections import deque
+from collections.abc import Callable, Iterable
+from functools import cache
+from typing import TypeVar
+
+from lomara.config import NodeConfig
+from lomara.consensus.log import RECOVERY_EPOCH_INCREMENT, LeadershipLost, ReplicatedLog
+from lomara.coordinator.links.workers import WorkerLink
+from lomara.coordinator.replication.snapshots import SnapshotWriter
+from lomara.coordinator.site_hours import list_clock_commands
+from lomara.core.commands import RecordResignation, RestoreBackup, SetCopyCount, SetZones
+from lomara.leadership.controller import Controller
+from lomara.leadership.formats import encode_batch
+from lomara.protocol.errors import LomaraError
+from lomara.protocol.identifiers import create_history_id
+from lomara.protocol.link_pacing import get_frame_interval
+
+# An idle leader appends this often, which is its heartbeat to followers and workers.
+BATCH_INTERVAL_SECONDS = 0.1
+# Advancing cluster time visits every job, so it happens at most this often, and at most this many
+# times in the interval of paced batches.
+CLOCK_RESOLUTION_SECONDS = 0.004
+MAX_CLOCK_STEPS_PER_BATCH = 4
+# Reports and requests get this much CPU time per batch, so that a burst never delays the heartbeat.
+BATCH_CPU_SECONDS = 0.08
+# The real seconds of a planning step, and of the pause for I/O before the next.
+PLAN_STEP_SECONDS = 0.02
+PLAN_PAUSE_SECONDS = 0.001
+MAX_STEPS_PER_APPEND = 6  # Bounds the size of the next batch.
+# Commits vary in duration, and one that is slightly early must not postpone a frame to the next.
+FRAME_INTERVAL_TOLERANCE = 0.75
+WALL_CLOCK_INTERVAL_SECONDS = 1.0  # Between checks of the sites' hours.
+
+Result = TypeVar("Result")
+logger = logging.getLogger(__name__)
+
+
+class Term:
+    def __init__(
+        self,
+        config: NodeConfig,
+        log: ReplicatedLog,
+        controller: Controller,
+        snapshots: SnapshotWriter,
+        clock_origin: float,
+    ) -> None:
+        """`clock_origin` is the monotonic time at which cluster time was controller.state.time."""
+        self._config = config
+        self._log = log
+        self._controller = controller
+        self._snapshots = snapshots
+        state = controller.state
+        self._time_offset = state.time - state.clock.to_cluster_seconds(clock_origin)
+        self._wakeup = asyncio.Event()
+        self._urgent_wakeup = asyncio.Event()  # A caller waits for the next batch.
+        self._commit_waiters: list[asyncio.Future[bool]] = []
+        self._capacity_waiters: deque[asyncio.Future[None]] = deque()
+        self._batch_cpu_time = time.thread_time()
+        self._batch_plan_seconds = 0.0  # The CPU time of the open batch's planning steps.
+        self._batch_interval = 0.0  # Real seconds between paced batches, or 0.
+        self._failure: Exception | None = None
+        self._next_wall_clock_time = 0.0
+        self.links: dict[str, WorkerLink] = {}
+        self.is_active = True
+        self.start_time = self.get_cluster_time()
+
+    async def wait_for_capacity(self) -> None:
+        """Return once the open batch has CPU time left, and every earlier caller has resumed.
+
+        A link waits again for each frame, so its backlog delays a request by only one frame.
+        """
+        if self.is_active and (self._capacity_waiters or self._is_batch_full()):
+            self._capacity_waiters.append(waiter := asyncio.get_running_loop().create_future())
+            self._request_batch()
+            await waiter
+
+    async def _admit_waiters(self) -> None:
+        """Resume callers one by one, with no planning step between them to starve them."""
+        while self._capacity_waiters and not self._is_batch_full():
+            if not (waiter := self._capacity_waiters.popleft()).done():
+                waiter.set_result(None)
+                await asyncio.sleep(0)
+
+    async def wait_for_worker_capacity(self, worker_name: str) -> None:
+        queued_workers = self._controller.sessions.queued_workers
+        queued_workers.add(worker_name)
+        try:
+            await self.wait_for_capacity()
+        finally:
+            queued_workers.discard(worker_name)
+
+    def _request_batch(self) -> None:
+        self._wakeup.set()
+        self._urgent_wakeup.set()
+
+    def _is_batch_full(self) -> bool:
+        return self.is_active and time.thread_time() > self._batch_cpu_time + BATCH_CPU_SECONDS
+
+    def submit(self, function: Callable[[Controller], Result], *, wake: bool = True) -> Result:
+        """Run `function` on the controller. What it changes enters the next batch."""
+        if not self.is_active:
+            raise LomaraError("no_quorum", f"no quorum: {self._config.name} no longer leads")
+        try:
+            self._advance_time()
+            return function(self._controller)
+        except LomaraError:
+            raise
+        except Exception as error:
+            # The state may be half changed, so it must never reach the log or a reader.
+            self._failure, self.is_active = error, False
+            raise
+        finally:
+            if wake or not self.is_active:
+                self._wakeup.set()
+
+    def resign(self, reason: str) -> None:
+        """End the term after the append in progress."""
+        if self.is_active:
+            self._failure, self.is_active = LeadershipLost(reason), False
+            self._request_batch()
+
+    async def wait_for_commit(self, *, is_urgent: bool = True) -> None:
+        """Return once everything that the controller has applied so far is committed.
+
+        While batches are paced, only an urgent caller gets one early.
+        """
+        if self.is_active:
+            waiter = asyncio.get_running_loop().create_future()
+            self._commit_waiters.append(waiter)
+            self._wakeup.set()
+            if is_urgent:
+                self._request_batch()
+            if await waiter:
+                return
+        raise LomaraError(
+            "no_quorum", f"no quorum: {self._config.name} lost leadership; the outcome is unknown"
+        )
+
+    def get_cluster_time(self) -> float:
+        """Return the exact time, which the state's time follows in steps."""
+        real_time = asyncio.get_running_loop().time()
+        return self._time_offset + self._controller.state.clock.to_cluster_seconds(real_time)
+
+    def _advance_time(self) -> None:
+        state, now = self._controller.state, self.get_cluster_time()
+        resolution = max(CLOCK_RESOLUTION_SECONDS, self._batch_interval / MAX_CLOCK_STEPS_PER_BATCH)
+        if now >= state.get_time_after(resolution):
+            self._controller.advance(now)
+
+    async def run(self, epoch: int, index: int) -> None:
+        """Lead until the log refuses an append. `index` is that of the last applied batch."""
+        if epoch - self._controller.state.epoch >= RECOVERY_EPOCH_INCREMENT:
+            self._controller.apply(RestoreBackup(create_history_id()))
+        self._controller.start_epoch(epoch, self._config.name)
+        # The file may be outdated, so only follow_copy_count lowers copy_count or changes zones.
+        if self._controller.state.copy_count < (copy_count := self._config.cluster.copy_count):
+            self._controller.apply(SetCopyCount(copy_count))
+        if not self._controller.state.zones and (zones := self._config.cluster.node_zones):
+            self._controller.apply(SetZones(zones))
+        try:
+            self._plan()
+            while self._failure is None:
+                index += 1
+                start_time = asyncio.get_running_loop().time()
+                await self._commit_batch(epoch, index)
+                await self._collect_reports(start_time)
+                await self._plan_batch(start_time + BATCH_INTERVAL_SECONDS)
+            if isinstance(self._failure, LeadershipLost):  # Set by resign().
+                with contextlib.suppress(LeadershipLost):
+                    await self._log.append(epoch, index + 1, encode_batch([RecordResignation()]))
+            raise self._failure
+        finally:
+            self.is_active = False
+            _resolve_waiters(self._capacity_waiters, None)
+            _resolve_waiters(self._commit_waiters, False)
+            for link in self.links.values():
+                link.close()
+
+    async def _collect_reports(self, start_time: float) -> None:
+        """While the links are paced, so are the batches, unless a write or a backlog waits."""
+        has_backlog = self._controller.has_more_decisions or self._is_batch_full()
+        if self._batch_interval and not has_backlog:
+            await _wait_for_event(self._urgent_wakeup, start_time + self._batch_interval)
+
+    async def _plan_batch(self, deadline: float) -> None:
+        """Plan at each wake-up, until something waits for the batch or the heartbeat is due.
+
+        An append costs the cluster about 10 ms of CPU, so reports without an effect share one.
+        """
+        controller = self._controller
+        while True:
+            if controller.has_more_decisions:
+                await asyncio.sleep(PLAN_PAUSE_SECONDS)
+            else:
+                await _wait_for_event(self._wakeup, deadline)
+            if self._failure is not None:
+                return
+            is_due = not self._wakeup.is_set() or self._is_batch_full()
+            self._plan()
+            self._balance_planning()
+            if (
+                is_due
+                or self._commit_waiters
+                or controller.has_orders
+                or controller.has_more_decisions
+                or asyncio.get_running_loop().time() >= deadline
+            ):
+                return
+
+    def _plan(self) -> None:
+        controller, state = self._controller, self._controller.state
+        self._wakeup.clear()
+        self._advance_time()
+        if (now := asyncio.get_running_loop().time()) >= self._next_wall_clock_time:
+            self._next_wall_clock_time = now + WALL_CLOCK_INTERVAL_SECONDS
+            for command in list_clock_commands(state, time.time()):
+                controller.apply(command)
+        self._run_step(controller.plan)
+
+    def _balance_planning(self) -> None:
+        """Grant for as long as this batch's reports took. A burst of sums would idle the fleet."""
+        report_seconds = min(time.thread_time() - self._batch_cpu_time, BATCH_CPU_SECONDS)
+        while self._controller.has_more_grants and self._batch_plan_seconds < report_seconds:
+            self._run_step(self._controller.plan_leases)
+
+    def _run_step(self, plan: Callable[[Callable[[], bool]], None]) -> None:
+        start_cpu_time = time.thread_time()
+        # The step starts at its first grant, so that the solver before it cannot starve leasing.
+        get_end_time = cache(lambda: time.perf_counter() + PLAN_STEP_SECONDS)
+        try:
+            plan(lambda: get_end_time() < time.perf_counter())
+        except LomaraError:
+            logger.exception("planning stopped early")
+        seconds = time.thread_time() - start_cpu_time
+        self._batch_cpu_time += seconds
+        self._batch_plan_seconds += seconds
+
+    async def _append_while_planning(self, epoch: int, index: int, batch: bytes) -> None:
+        """Grant for the next batch while etcd commits this one.
+
+        The solver alone gets no such steps: they delay submissions, each of which restarts it.
+        """
+        append = asyncio.create_task(self._log.append(epoch, index, batch))
+        try:
+            await self._admit_waiters()
+            for _ in range(MAX_STEPS_PER_APPEND):
+                if not self._controller.has_more_grants:
+                    break
+                await asyncio.wait([append], timeout=PLAN_PAUSE_SECONDS)
+                if append.done() or not self.is_active:
+                    break
+                self._advance_time()
+                self._run_step(self._controller.plan_leases)
+                self._wakeup.set()  # Its decisions wait for the next batch.
+            await append
+        finally:
+            append.cancel()
+
+    async def _commit_batch(self, epoch: int, index: int) -> None:
+        controller, state = self._controller, self._controller.state
+        commands, orders = controller.take_output()
+        batch_time, waiter_count = state.time, len(self._commit_waiters)
+        deliveries = []
+        for name, link in self.links.items():
+            worker = state.workers.get(name)
+            if worker is not None and worker.session == link.session:
+                deliveries.append((link, worker.last_sequence, orders.get(name, [])))
+            else:
+                link.close()
+        snapshot = self._snapshots.encode_if_due(controller, is_leader=True)
+        batch = encode_batch(commands)
+        self._batch_cpu_time, self._batch_plan_seconds = time.thread_time(), 0.0
+        workers = state.workers.values()
+        frame_interval = get_frame_interval(len(workers), sum(len(x.boxes) for x in workers))
+        self._batch_interval = min(frame_interval, BATCH_INTERVAL_SECONDS)
+        self._urgent_wakeup.clear()
+        wall_time = time.time()
+
+        await self._append_while_planning(epoch, index, batch)
+
+        interval = FRAME_INTERVAL_TOLERANCE * frame_interval
+        for link, committed_sequence, link_orders in deliveries:
+            link.send_orders(batch_time, committed_sequence, link_orders, interval, wall_time)
+        _resolve_waiters(self._commit_waiters[:waiter_count], True)
+        del self._commit_waiters[:waiter_count]
+        if snapshot:
+            self._snapshots.start_saving(index, snapshot)
+
+
+async def _wait_for_event(event: asyncio.Event, deadline: float) -> None:
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout_at(deadline):
+            await event.wait()
+
+
+def _resolve_waiters(waiters: Iterable[asyncio.Future[Result]], result: Result) -> None:
+    for waiter in waiters:
+        if not waiter.done():
+            waiter.set_result(result)

@@ -1,0 +1,1 @@
+"""Boxes: their connections, their sites' rules and their receipts."""

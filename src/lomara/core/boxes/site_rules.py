@@ -1,0 +1,72 @@
+"""A site's rules, which reach the scheduler as the capacities of the site's boxes."""
+
+from msgspec.structs import replace
+
+from lomara.core.context import Context
+from lomara.core.leases.lifecycle import get_lease_tasks, revoke_lease
+from lomara.core.site_state import get_record_key
+from lomara.core.state import Box, ClusterState, Lease
+from lomara.core.tasks.records import get_lease_record
+from lomara.protocol.box import Capacity
+from lomara.protocol.eligibility import get_bundle_key, is_withdrawn
+from lomara.protocol.site_api import SiteRules
+
+_DEFAULT_RULES = SiteRules()
+
+
+def get_site_rules(state: ClusterState, site: str) -> SiteRules:
+    return state.site_rules.get(site, _DEFAULT_RULES)
+
+
+def get_declared_capacity(box: Box) -> Capacity:
+    return box.declared_capacity or box.capacity
+
+
+def set_declared_capacity(state: ClusterState, box: Box, declared: Capacity) -> None:
+    """Give the box the part of `declared` that its site's rules allow."""
+    rules = get_site_rules(state, box.site)
+    keys = map(get_bundle_key, rules.approvals)
+    allowed = replace(
+        declared,
+        datasets=() if rules.is_paused or rules.is_outside_hours else declared.datasets,
+        bundles=tuple(key for key in keys if declared.bundles is None or key in declared.bundles),
+        withdrawals=rules.withdrawals,
+    )
+    is_unchanged = allowed == declared
+    box.capacity, box.declared_capacity = (declared, None) if is_unchanged else (allowed, declared)
+
+
+def set_site_rules(context: Context, site: str, rules: SiteRules) -> None:
+    """Revoke the leases that the rules forbid. Completed uploads are still acknowledged."""
+    state = context.state
+    state.site_rules[site] = rules
+    for box in state.boxes.values():
+        if box.site == site:
+            set_declared_capacity(state, box, get_declared_capacity(box))
+            for lease in list(box.leases.values()):
+                if lease.is_interruptible and _is_forbidden(state, box, lease):
+                    revoke_lease(context, lease)
+            context.observer.on_box_changed(box)
+
+
+def _is_lease_withdrawn(state: ClusterState, capacity: Capacity, lease: Lease) -> bool:
+    """The lease's tasks may have been deleted, but their records remain."""
+    return any(
+        is_withdrawn(capacity, [records[-1].spec.tenant], [name])
+        for name, task_id in lease.task_keys
+        if (records := state.task_records.get(get_record_key(name, task_id)))
+    )
+
+
+def _is_forbidden(state: ClusterState, box: Box, lease: Lease) -> bool:
+    rules = get_site_rules(state, box.site)
+    if rules.is_paused or rules.is_outside_hours:
+        return True
+    for task in get_lease_tasks(state, lease):
+        if _is_lease_withdrawn(state, box.capacity, lease):
+            return True
+        if lease.decision == "open":
+            bundle = get_lease_record(state, lease, task).spec.bundle
+            if bundle is not None and bundle not in rules.approvals:
+                return True
+    return False

@@ -1,0 +1,1 @@
+"""Records of the cluster as a whole: access, answered requests and restores."""

@@ -1,0 +1,48 @@
+"""The start of a new history, after a restore or a forced recovery.
+
+Boxes and workers may still hold lease IDs and round IDs from the lost part of the log, also for
+boxes that this state has never seen. The new history counts both in a range of its own.
+"""
+
+from lomara.core.boxes.connections import end_session
+from lomara.core.boxes.receipts import archive_receipts
+from lomara.core.context import Context
+from lomara.core.leases.lifecycle import release_lease, revoke_lease
+from lomara.core.rounds.sealing import create_round
+from lomara.core.state import ClusterState
+from lomara.protocol.box import Release
+from lomara.protocol.identifiers import COUNTER_RANGE
+
+
+def start_history(context: Context, history_id: int | None) -> None:
+    state = context.state
+    if state.recovered_positions is None:
+        state.recovered_positions = []
+    else:
+        state.recovered_positions.append((state.epoch, state.time))
+    for worker_name in list(state.workers):
+        end_session(context, worker_name)
+    for box in state.boxes.values():
+        for lease in list(box.leases.values()):
+            revoke_lease(context, lease)
+            release_lease(context, lease, Release(lease.id, "revoked"))
+    if history_id is not None:
+        state.history_id = history_id
+        state.sequence_floor = history_id * COUNTER_RANGE
+        _renumber_rounds(state)
+    for box in state.boxes.values():
+        archive_receipts(state, box, box.next_sequence)
+        if history_id is None:
+            box.next_sequence += COUNTER_RANGE
+        else:
+            box.next_sequence = state.sequence_floor + 1
+        box.receipt_floor = box.next_sequence - 1
+        box.rejections.clear()
+
+
+def _renumber_rounds(state: ClusterState) -> None:
+    """A worker may still be aggregating a round that had the same ID and other updates."""
+    state.next_round_id = state.history_id * COUNTER_RANGE + 1
+    for job in state.jobs.values():
+        for current in filter(None, (job.sealed_round, job.open_round)):
+            current.id = create_round(state).id

@@ -1,0 +1,1 @@
+"""Evaluations: the panel, the leases that are due, and the ranking of versions."""

@@ -1,0 +1,197 @@
+"""The panel of boxes that evaluates every version of a task, and the results that it reports."""
+
+from collections import Counter
+from collections.abc import Collection
+
+from lomara.core.evaluations.strata import (
+    can_evaluate,
+    can_evaluate_after_pause,
+    is_available,
+    select_members,
+)
+from lomara.core.state import Box, BoxResult, ClusterState, Panel, Task, Version
+from lomara.core.tasks.error_counts import record_error
+from lomara.core.updates.metrics import (
+    add_scalars,
+    add_site_scalars,
+    allows_site_mean,
+    count_non_finite,
+    has_scalar,
+    select_declared_scalars,
+)
+from lomara.protocol.box import Evaluation
+from lomara.protocol.gateways import MAX_HOLD_SECONDS
+from lomara.protocol.values import parse_lease_id
+
+# Real seconds between two selections of a panel that lacks a member. A selection reads every box,
+# so the interval grows with the fleet.
+MIN_SELECTION_SECONDS = 0.5
+SELECTION_SECONDS_PER_BOX = 0.0005
+# A complete panel is selected again at this multiple of that interval, to admit other sites.
+COMPLETE_PANEL_FACTOR = 20
+MAX_BOXES_WITHOUT_METRIC = 1000
+
+
+def list_candidates(task: Task) -> list[Version]:
+    """Return the best version by evaluation, and then those that may prove better."""
+    versions = map(task.find_version, task.panel.candidate_numbers)
+    return [version for version in versions if version and version.model_id]
+
+
+def list_contested_versions(task: Task) -> list[Version]:
+    """Return the versions that need a result of every member, to decide which is the best."""
+    return list_candidates(task) if len(task.panel.candidate_numbers) > 1 else []
+
+
+def _is_mean_incomplete(task: Task, version: Version) -> bool:
+    required_count = task.spec.evaluation_box_count
+    if task.spec.max_versions == 0:  # It needs all results to finish, even after a change.
+        return version.evaluation_count < required_count
+    # min_sum_size can make a panel larger than evaluation_box_count.
+    required_count = max(required_count, len(task.panel.members))
+    return version.evaluation_count < required_count and not version.has_earlier_evaluations
+
+
+def list_lacking_members(state: ClusterState, task: Task, version: Version) -> list[str]:
+    """Return the members that could add a result with the task's present settings.
+
+    A box of a site with min_sum_size evaluates a version only once, and with enough others: the
+    difference of two means that share boxes could reveal one.
+    """
+    panel, lacking = task.panel, {}
+    for name, site in panel.members.items():
+        result = version.results.get(name)
+        is_pooled = state.gateway_sites.get(site, 1) > 1
+        if result is None:
+            is_lacking = not (is_pooled and version.has_deleted_results)
+        else:
+            is_repeatable = not is_pooled and task.spec.max_versions != 0
+            is_lacking = is_repeatable and result.revision != panel.revision
+        if is_lacking:
+            lacking[name] = site
+    counts = Counter(lacking.values())
+    return [x for x, site in lacking.items() if counts[site] >= state.gateway_sites.get(site, 1)]
+
+
+def list_missing_boxes(state: ClusterState, task: Task, version: Version) -> list[str]:
+    """Return the members that should evaluate the version, also offline and failed ones."""
+    is_contested = any(version is other for other in list_contested_versions(task))
+    if not (is_contested or _is_mean_incomplete(task, version)):
+        return []
+    names = list_lacking_members(state, task, version)
+    if task.spec.max_versions == 0 and state.time < task.submit_time + MAX_HOLD_SECONDS:
+        # The boxes that have yet to connect would be too few for a mean of their own.
+        shortfall = task.spec.evaluation_box_count - version.evaluation_count - len(names)
+        sites = task.panel.members
+        return [x for x in names if not 0 < shortfall < state.gateway_sites.get(sites[x], 1)]
+    return names
+
+
+def _list_unavailable_members(
+    state: ClusterState, task: Task, failed_boxes: Collection[str]
+) -> list[str]:
+    return [
+        name
+        for name in task.panel.members
+        if (box := state.boxes.get(name)) is None
+        or not can_evaluate(task, box)
+        or not is_available(state, task, box, failed_boxes)
+    ]
+
+
+def refresh_panel(state: ClusterState, task: Task, failed_boxes: Collection[str]) -> None:
+    """Fill the panel, replace its unavailable members, and admit the sites that have joined."""
+    panel = task.panel
+    unavailable = _list_unavailable_members(state, task, failed_boxes)
+    interval = max(MIN_SELECTION_SECONDS, SELECTION_SECONDS_PER_BOX * len(state.boxes))
+    is_complete = len(panel.members) >= task.spec.evaluation_box_count and not unavailable
+    if is_complete and panel.fleet_size == len(state.boxes):
+        interval *= COMPLETE_PANEL_FACTOR
+    is_due = panel.selection_time <= state.get_time_after(-interval)
+    if is_due or panel.box_count != task.spec.evaluation_box_count:
+        best_results = next((version.results for version in list_candidates(task)), {})
+        members = select_members(state, task, failed_boxes, best_results)
+        panel.has_changed |= members != panel.members
+        panel.members, panel.box_count = members, task.spec.evaluation_box_count
+        panel.selection_time, panel.fleet_size = state.time, len(state.boxes)
+        panel.awaits_paused_site = len(members) < panel.box_count and any(
+            can_evaluate_after_pause(task, box) for box in state.boxes.values()
+        )
+        unavailable = _list_unavailable_members(state, task, failed_boxes)
+    panel.has_changed |= unavailable != panel.unavailable_members
+    panel.unavailable_members = unavailable
+
+
+def start_revision(task: Task) -> None:
+    """Call when `config`, the code or max_sample_count changes. No mean mixes two revisions."""
+    task.panel.revision += 1
+    task.panel.boxes_without_metric.clear()
+    task.panel.has_changed = True
+    for version in task.kept_versions + task.versions:
+        version.has_earlier_evaluations = version.evaluation_count > 0
+
+
+def record_evaluation(
+    state: ClusterState, task: Task, version: Version, evaluations: list[Evaluation]
+) -> bool:
+    """Store one box's result, or a min_sum_size mean. Return whether it has a declared scalar.
+
+    The version's published means take as many results as the panel has members. Later ones serve
+    only to compare it with other versions.
+    """
+    spec, panel = task.spec, task.panel
+    boxes = [state.boxes.get(parse_lease_id(item.lease)[0]) for item in evaluations]
+    # Each evaluation of a pool has the mean of all of them.
+    has_site_mean = all(allows_site_mean(box) for box in boxes if box)
+    pool = evaluations[0].lease if len(evaluations) > 1 else ""
+    is_published, is_usable = _is_mean_incomplete(task, version), False
+    for box, evaluation in zip(boxes, evaluations, strict=True):
+        sample_count = evaluation.get_sample_count(spec.name)
+        scalars = select_declared_scalars(spec, evaluation.scalars.get(spec.name, {}))
+        if box is None or not (scalars and sample_count):
+            continue
+        weight = min(sample_count, spec.max_sample_count or sample_count)
+        result = BoxResult(weight, scalars, panel.revision, pool)
+        if is_published and box.name not in version.results:
+            _add_to_means(state, task, version, box, result, has_site_mean=has_site_mean)
+        version.results[box.name] = result
+        if spec.best_metric is None or has_scalar(scalars, spec.best_metric):
+            panel.boxes_without_metric.pop(box.name, None)
+        else:
+            record_error(task, box, "evaluate.no_metric", state.time)
+            _remember_missing_metric(panel, box.name)
+        is_usable = panel.has_changed = True
+    return is_usable
+
+
+def _add_to_means(
+    state: ClusterState,
+    task: Task,
+    version: Version,
+    box: Box,
+    result: BoxResult,
+    *,
+    has_site_mean: bool,
+) -> None:
+    job = state.jobs[task.job]
+    version.evaluation_count += 1
+    add_scalars(job, version.evaluation, result.scalars, result.weight)
+    if count_non_finite(job.scalars, version.evaluation, result.scalars):
+        record_error(task, box, "evaluate.not_finite", state.time)
+    if has_site_mean:
+        add_site_scalars(job, version.site_evaluations, box, result.scalars, result.weight)
+
+
+def _remember_missing_metric(panel: Panel, box_name: str) -> None:
+    panel.boxes_without_metric[box_name] = None
+    if len(panel.boxes_without_metric) > MAX_BOXES_WITHOUT_METRIC:
+        del panel.boxes_without_metric[next(iter(panel.boxes_without_metric))]
+
+
+def count_panel_boxes(state: ClusterState, task: Task) -> dict[str, int]:
+    """Count by site. In a task that only evaluates, a box with a result is no longer a member."""
+    sites = dict(task.panel.members)
+    if task.spec.max_versions == 0:
+        boxes = (state.boxes.get(name) for name in task.versions[-1].results)
+        sites |= {box.name: box.site for box in boxes if box}
+    return dict(Counter(sorted(sites.values())))

@@ -1,0 +1,197 @@
+"""Which versions of a job's tasks each box has yet to evaluate.
+
+A review derives this from the panels and the committed results. Whatever loses a result, the next
+review finds it missing, and its evaluation is leased again.
+"""
+
+from lomara.core.context import Context
+from lomara.core.evaluations.means import can_be_leased, review_means
+from lomara.core.evaluations.panels import (
+    list_contested_versions,
+    list_missing_boxes,
+    refresh_panel,
+)
+from lomara.core.evaluations.ranking import get_ranking
+from lomara.core.evaluations.retries import (
+    count_version_failures,
+    find_boxes_to_replace,
+    has_attempts_left,
+    is_replacement_due,
+)
+from lomara.core.evaluations.state import OpenEvaluation, PendingEvaluation
+from lomara.core.state import ClusterState, Job, Task, Version
+from lomara.core.tasks.retention import apply_retention, get_version
+
+# Of one task, besides the contested ones. Each keeps its model.
+MAX_OPEN_VERSION_COUNT = 10
+# Real seconds between reviews. Each missing result adds to them, which bounds the leader's load.
+REVIEW_SECONDS = 0.5
+REVIEW_SECONDS_PER_RESULT = 0.0002
+# For a finished task, while no box can evaluate it.
+IDLE_REVIEW_SECONDS = 5.0
+
+
+def review_evaluations(context: Context, job: Job, accepts_leases: bool) -> None:
+    """Recompute job.pending_evaluations, and set the time of the next review."""
+    state = context.state
+    tasks = [state.tasks[name] for name in job.tasks]
+    previous, job.pending_evaluations = job.pending_evaluations, {}
+    missing_count = 0
+    for task in tasks:
+        if task.spec.evaluation_box_count:
+            missing_count += _review_task(context, job, task)
+        elif task.open_evaluations:
+            task.open_evaluations, task.evaluation_retries = {}, {}
+            apply_retention(context, task)
+    if not accepts_leases:
+        job.pending_evaluations = {}
+    for items in job.pending_evaluations.values():
+        if len(tasks) > 1:  # No member's backlog precedes all of another's.
+            items.sort(key=lambda item: item.version)
+        items.sort(key=lambda item: item.is_deferred)
+    job.evaluation_review_time = _compute_review_time(state, job, tasks, missing_count)
+    if added_boxes := [name for name in job.pending_evaluations if name not in previous]:
+        context.observer.on_evaluations_added(job, added_boxes)
+
+
+def _compute_review_time(
+    state: ClusterState, job: Job, tasks: list[Task], missing_count: int
+) -> float | None:
+    """Return None if only a publication or a command can give the job further evaluations."""
+    if missing_count and (job.pending_evaluations or job.leases or any(map(_is_retrying, tasks))):
+        return state.get_time_after(REVIEW_SECONDS + REVIEW_SECONDS_PER_RESULT * missing_count)
+    lacks_boxes = any(x.versions[-1].evaluation_count < x.spec.evaluation_box_count for x in tasks)
+    if not (missing_count or lacks_boxes):
+        return None
+    seconds = REVIEW_SECONDS if tasks[0].status == "running" else IDLE_REVIEW_SECONDS
+    return state.get_time_after(seconds + REVIEW_SECONDS_PER_RESULT * missing_count)
+
+
+def _is_retrying(task: Task) -> bool:
+    return any(not retry.is_failing for retry in task.evaluation_retries.values())
+
+
+def _review_task(context: Context, job: Job, task: Task) -> int:
+    """Add the task's evaluations to job.pending_evaluations, and count its missing results."""
+    state, latest = context.state, task.versions[-1]
+    refresh_panel(state, task, find_boxes_to_replace(task))
+    if task.panel.has_changed:
+        apply_retention(context, task)  # It ranks the versions, which decides the contested ones.
+    required_numbers = _open_required_versions(state, task)
+    pending: dict[int, list[str]] = {}  # The boxes that can be leased now, by version.
+    closed_numbers, blocked_numbers, missing_count = [], [], 0
+    panel = task.panel
+    awaits_members = not panel.members or panel.awaits_paused_site or is_replacement_due(task)
+    for number in sorted(task.open_evaluations):
+        version = get_version(task, number)
+        box_names = review_means(context, task, version, _list_awaited_boxes(state, task, version))
+        held = task.open_evaluations[number].held
+        may_get_member = (
+            awaits_members
+            and version.model_id is not None
+            and version.evaluation_count < task.spec.evaluation_box_count
+        )
+        if not (box_names or held or may_get_member or version is latest):
+            closed_numbers.append(number)
+            continue
+        missing_count += len(box_names) + len(held)
+        unleased = [x for x in box_names if not _is_leased(state, job, x, task, number)]
+        is_readable = version.model_id not in state.unreadable_blob_ids
+        pending[number] = [x for x in unleased if is_readable and _is_ready(state, task, x)]
+        if not pending[number] and len(unleased) == len(box_names) and not held:
+            blocked_numbers.append(number)
+    optional_numbers = [number for number in pending if number not in required_numbers]
+    closed_numbers += _select_skipped_versions(optional_numbers, blocked_numbers, latest.number)
+    for number in closed_numbers:
+        del task.open_evaluations[number]
+        pending.pop(number, None)
+    if closed_numbers:
+        apply_retention(context, task)
+    if task.status != "finished":  # A backlog is served in order, so its versions become complete.
+        required_numbers.remove(latest.number)
+    for number in sorted(pending, key=lambda number: number not in required_numbers):
+        for name in pending[number]:
+            item = _create_pending_evaluation(task, name, number)
+            job.pending_evaluations.setdefault(name, []).append(item)
+    return missing_count
+
+
+def _create_pending_evaluation(task: Task, box_name: str, number: int) -> PendingEvaluation:
+    retry = task.evaluation_retries.get(box_name)
+    return PendingEvaluation(
+        task.spec.name,
+        number,
+        is_latest=number == task.versions[-1].number,
+        failure_count=retry.failure_count if retry else 0,
+        is_deferred=count_version_failures(task, box_name, number) > 1,
+    )
+
+
+def list_undecided_numbers(state: ClusterState, task: Task) -> list[int]:
+    """Return the versions that further evaluations may prove better than the best one."""
+    if task.spec.best_metric is None:
+        return []
+    panel, ranking = task.panel, get_ranking(task.spec)
+    numbers = set(panel.candidate_numbers)
+    for number in task.open_evaluations:
+        version = get_version(task, number)
+        is_awaited = panel.awaits_paused_site or _list_awaited_boxes(state, task, version)
+        if is_awaited and ranking not in version.lost_rankings:
+            numbers.add(number)
+    return sorted(numbers.difference(panel.candidate_numbers[:1]))
+
+
+def _open_required_versions(state: ClusterState, task: Task) -> set[int]:
+    """Open the latest version, and those that need results to decide the best one."""
+    numbers = [task.versions[-1].number]
+    for version in list_contested_versions(task):
+        if _list_awaited_boxes(state, task, version):
+            numbers.append(version.number)
+    for number in numbers:
+        task.open_evaluations.setdefault(number, OpenEvaluation())
+    return set(numbers)
+
+
+def _list_awaited_boxes(state: ClusterState, task: Task, version: Version) -> list[str]:
+    if version.model_id is None:
+        return []
+    return [
+        name
+        for name in list_missing_boxes(state, task, version)
+        if name in state.boxes and has_attempts_left(task, name, version.number)
+    ]
+
+
+def _select_skipped_versions(
+    numbers: list[int], blocked_numbers: list[int], latest_number: int
+) -> list[int]:
+    """Return those of `numbers` that exceed the backlog, in which the latest version also counts.
+
+    The oldest that no box can evaluate now go first. Then the backlog is thinned where it is
+    densest, so a panel that cannot keep up evaluates an even sample of the versions.
+    """
+    excess_count = max(0, len(numbers) + 1 - MAX_OPEN_VERSION_COUNT)
+    skipped = [number for number in numbers if number in blocked_numbers][:excess_count]
+    kept = [number for number in numbers if number not in skipped] + [latest_number]
+    while len(skipped) < excess_count:
+        # The oldest stays, since the boxes are working on it.
+        gaps = {index: kept[index + 1] - kept[index - 1] for index in range(len(kept) - 2, 0, -1)}
+        skipped.append(kept.pop(min(gaps, key=gaps.__getitem__)))
+    return skipped
+
+
+def _is_leased(state: ClusterState, job: Job, box_name: str, task: Task, number: int) -> bool:
+    if box_name not in job.leases:
+        return False
+    lease = state.boxes[box_name].leases[job.leases[box_name]]
+    is_open_evaluation = not lease.train and lease.decision == "open"
+    return is_open_evaluation and (lease.tasks[0], lease.base_versions[0]) == (
+        task.spec.name,
+        number,
+    )
+
+
+def _is_ready(state: ClusterState, task: Task, box_name: str) -> bool:
+    retry = task.evaluation_retries.get(box_name)
+    is_due = retry is None or retry.retry_time <= state.time
+    return is_due and can_be_leased(task, state.boxes[box_name])

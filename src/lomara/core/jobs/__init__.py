@@ -1,0 +1,1 @@
+"""Jobs: one task, or several merged tasks that are leased together."""

@@ -1,0 +1,1 @@
+"""Leases, from the grant to the release and the decision."""

@@ -1,0 +1,354 @@
+"""The life cycle of a lease.
+
+Two things end independently: the capacity that a lease holds, which only its box releases, and
+the decision on its result, which only the state machine makes. The lease is removed after both.
+The result is an update, or else an evaluation.
+"""
+
+from collections.abc import Iterator
+
+from lomara.core.blobs import release_blob, retain_blob
+from lomara.core.boxes.receipts import get_recorded_answer, record_answer
+from lomara.core.commands import GrantLease
+from lomara.core.context import Context
+from lomara.core.evaluations.means import can_be_leased
+from lomara.core.evaluations.retries import record_missing_result
+from lomara.core.evaluations.state import VersionKey
+from lomara.core.jobs.demand import get_latest_version
+from lomara.core.observer import StopReason
+from lomara.core.state import CAPACITY_TOLERANCE, Box, ClusterState, Job, Lease, Task
+from lomara.core.tasks.error_counts import record_error
+from lomara.core.tasks.records import record_lease
+from lomara.core.tasks.retention import get_version
+from lomara.core.tasks.usage import confirm_upload, record_stop, record_usage
+from lomara.core.updates.limits import record_empty_box, record_failed_lease, record_training_grant
+from lomara.protocol.box import Receipt, Rejection, Release
+from lomara.protocol.eligibility import is_job_offered
+from lomara.protocol.errors import ErrorCode, LomaraError
+from lomara.protocol.link import DisconnectBox, RevokeLease
+from lomara.protocol.values import create_lease_id
+
+_NOT_OFFERED_REASON = "the box lacks the dataset or the trainer, or excludes the tenant or the task"
+
+
+def find_lease(state: ClusterState, lease_id: str) -> Lease | None:
+    box = state.boxes.get(lease_id.rpartition(":")[0])
+    return box.leases.get(lease_id) if box else None
+
+
+def get_lease_jobs(state: ClusterState, lease: Lease) -> list[Job]:
+    """Return the lease's job, or the jobs that it was split into."""
+    job = state.jobs.get(lease.job)
+    if job is not None:
+        return [job] if job.leases.get(lease.box) == lease.id else []
+    names = dict.fromkeys(state.tasks[task].job for task in lease.tasks if task in state.tasks)
+    jobs = (state.jobs[name] for name in names)
+    return [job for job in jobs if job.leases.get(lease.box) == lease.id]
+
+
+def list_sibling_jobs(state: ClusterState, lease: Lease, job: Job) -> list[Job]:
+    """Return the other groups of a split that still expect the lease's result."""
+    return [
+        other
+        for other in get_lease_jobs(state, lease)
+        if other is not job
+        and not (lease.is_interruptible and state.tasks[other.tasks[0]].status == "cancelled")
+    ]
+
+
+def get_job_leases(state: ClusterState, job: Job) -> Iterator[Lease]:
+    """Yield the leases in grant order. The caller may end each one that it has received."""
+    for box, lease_id in job.leases.copy().items():
+        yield state.boxes[box].leases[lease_id]
+
+
+def count_running_leases(state: ClusterState) -> int:
+    """A lease that was granted before a split is in several jobs, ahead of their own leases."""
+    own_count, inherited_ids = 0, set()
+    for job in state.jobs.values():
+        own_count += state.tasks[job.tasks[0]].running_count
+        for box, lease_id in job.leases.items():
+            lease = state.boxes[box].leases[lease_id]
+            if lease.job == job.name:
+                break
+            if lease.running:
+                own_count -= 1
+                inherited_ids.add(lease_id)
+    return own_count + len(inherited_ids)
+
+
+def get_base_version(lease: Lease) -> int:
+    """The members of a job share one version number."""
+    return lease.base_versions[0]
+
+
+def get_answer(state: ClusterState, lease_id: str) -> Receipt | Rejection | None:
+    """Return the decision on a lease's update, or None while it is open."""
+    lease = find_lease(state, lease_id)
+    if lease is not None and lease.decision != "rejected":
+        return Receipt(lease_id) if lease.decision == "acknowledged" else None
+    return get_recorded_answer(state, lease_id)
+
+
+def grant_lease(context: Context, grant: GrantLease) -> Lease:
+    state = context.state
+    box, job = state.boxes[grant.box], state.jobs[grant.job]
+    _validate_grant(state, box, job, grant)
+    train = grant.evaluation is None
+    tasks, task_ids, model_id = job.tasks, job.task_ids, job.model_id
+    number = get_latest_version(state, job)
+    if grant.evaluation is not None:
+        name, number = grant.evaluation
+        tasks, task_ids = (name,), (state.tasks[name].id,)
+        model_id = get_version(state.tasks[name], number).model_id
+        _remove_pending_evaluation(job, grant)
+    assert model_id is not None
+    # With more keyword arguments, CPython would pass them all through a temporary dictionary.
+    lease = Lease(
+        create_lease_id(box.name, box.next_sequence),
+        box.name,
+        job.name,
+        tasks,
+        (number,) * len(tasks),
+        model_id,
+        slot_count=grant.slot_count,
+        compute_units=grant.compute_units,
+        uplink_mbps=grant.uplink_mbps,
+        work_fraction=grant.work_fraction,
+        start_time=state.time,
+        deadline=grant.deadline,
+        upload_worker=grant.upload_worker,
+        upload_bytes=job.upload_bytes if train else 0,
+        train=train,
+        measure_affinity=train and job.measure_affinity and len(job.tasks) > 1,
+    )
+    lease.task_ids, lease.serial = task_ids, box.serial
+    lease.record_indexes = tuple([record_lease(state, state.tasks[x], box.site) for x in tasks])
+    box.next_sequence += 1
+    box.leases[lease.id] = lease
+    box.free_slot_count -= lease.slot_count
+    box.free_compute_units -= lease.compute_units
+    box.free_uplink_mbps -= lease.uplink_mbps
+    job.leases[box.name] = lease.id
+    if lease.train:
+        record_training_grant(job, lease, grant.eligible_box_count)
+    retain_blob(state, lease.model_id)
+    state.workers[lease.upload_worker].reserved_bytes += lease.upload_bytes
+    start_lease(context, lease)
+    return lease
+
+
+def _validate_grant(state: ClusterState, box: Box, job: Job, grant: GrantLease) -> None:
+    reason: str | None
+    if box.worker is None:
+        reason = "the box is offline"
+    elif box.name in job.leases:
+        reason = "the box holds a lease of this job"
+    elif grant.evaluation is None:
+        reason = _find_training_refusal(box, job)
+    else:
+        reason = _find_evaluation_refusal(state, box, job, grant.evaluation)
+    if not (
+        reason or has_free_capacity(box, grant.slot_count, grant.compute_units, grant.uplink_mbps)
+    ):
+        reason = "the slice exceeds the box's free capacity"
+    if reason:
+        raise LomaraError("conflict", f"cannot apply {grant}: {reason}")
+
+
+def _find_training_refusal(box: Box, job: Job) -> str | None:
+    if job.demand == "none":
+        return "the job accepts no lease"
+    if box.name in job.contributors:
+        return "the box has contributed to the job's latest version"
+    if not is_job_offered(box.capacity, job.spec, job.tenants, job.tasks):
+        return _NOT_OFFERED_REASON
+    return None
+
+
+def _find_evaluation_refusal(
+    state: ClusterState, box: Box, job: Job, key: VersionKey
+) -> str | None:
+    if all(item.key != key for item in job.pending_evaluations.get(box.name, ())):
+        return "that evaluation is not pending for the box"
+    return None if can_be_leased(state.tasks[key[0]], box) else _NOT_OFFERED_REASON
+
+
+def _remove_pending_evaluation(job: Job, grant: GrantLease) -> None:
+    others = [x for x in job.pending_evaluations.pop(grant.box) if x.key != grant.evaluation]
+    if others:
+        job.pending_evaluations[grant.box] = others
+
+
+def has_free_capacity(box: Box, slot_count: int, compute_units: float, uplink_mbps: float) -> bool:
+    capacity = box.capacity
+    return (
+        slot_count <= box.free_slot_count
+        and compute_units - box.free_compute_units <= CAPACITY_TOLERANCE * capacity.compute_units
+        and uplink_mbps - box.free_uplink_mbps <= CAPACITY_TOLERANCE * capacity.uplink_mbps
+    )
+
+
+def recompute_free_capacity(box: Box) -> None:
+    """Start from the declared capacity, so that rounding errors never accumulate."""
+    capacity = box.capacity
+    slots, compute, uplink = capacity.slot_count, capacity.compute_units, capacity.uplink_mbps
+    for lease in box.leases.values():
+        if lease.holding and not lease.suspended:
+            slots -= lease.slot_count
+            compute -= lease.compute_units
+            uplink -= lease.uplink_mbps
+    box.free_slot_count, box.free_compute_units, box.free_uplink_mbps = slots, compute, uplink
+
+
+def start_lease(context: Context, lease: Lease) -> None:
+    lease.running = True
+    _add_running_count(context.state, lease, 1)
+    context.observer.on_lease_started(lease)
+
+
+def stop_lease(
+    context: Context, lease: Lease, reason: StopReason, time: float, release: Release | None = None
+) -> None:
+    if lease.running:
+        lease.running = False
+        record_stop(context.state, lease, reason, time)
+        _add_running_count(context.state, lease, -1)
+        context.observer.on_lease_stopped(lease, reason, time, release)
+        if lease.train and lease.decision == "open" and reason in ("failed", "refused", "expired"):
+            for job in get_lease_jobs(context.state, lease):
+                record_failed_lease(context, job, lease.box)
+
+
+def _abandon_evaluation(context: Context, lease: Lease, error_type: str | None) -> None:
+    """Reject an open evaluation lease. error_type is None if it was lost or revoked."""
+    for task in get_lease_tasks(context.state, lease):
+        record_missing_result(context.state, task, lease, error_type)
+    decide_lease(context, lease, "lease_ended")
+
+
+def _get_evaluation_error(release: Release) -> str | None:
+    if release.outcome == "revoked":
+        return None
+    defaults = {"expired": "timeout", "failed": "failed", "refused": "refused"}
+    return release.error_type or defaults.get(release.outcome, "no_evaluation")
+
+
+def _add_running_count(state: ClusterState, lease: Lease, increment: int) -> None:
+    for job in get_lease_jobs(state, lease):
+        for task in job.tasks:
+            state.tasks[task].running_count += increment
+
+
+def release_lease(context: Context, lease: Lease, release: Release) -> None:
+    """Free the lease's capacity, on its box's confirmation."""
+    if not lease.holding:
+        return
+    state = context.state
+    box = state.boxes[lease.box]
+    lease.holding = False
+    recompute_free_capacity(box)
+    stop_lease(context, lease, release.outcome, state.time, release)
+    record_usage(state, lease, box.site, release)
+    if lease.decision == "open" and not lease.train:
+        _abandon_evaluation(context, lease, _get_evaluation_error(release))
+        return
+    if release.outcome == "uploaded" and release.error_type:  # A merged member failed.
+        count_error(state, lease, release.error_type)
+    if lease.decision == "open" and release.outcome != "uploaded" and not lease.sum_id:
+        if release.outcome in ("failed", "refused", "expired"):
+            count_error(state, lease, release.error_type or release.outcome)
+        if release.error_type == "no_samples":
+            for job in get_lease_jobs(state, lease):
+                record_empty_box(context, job, lease.box)
+        decide_lease(context, lease, "lease_ended")
+    elif lease.decision != "open":
+        _remove_lease(context, lease)
+    else:
+        context.observer.on_box_changed(box)
+
+
+def decide_lease(context: Context, lease: Lease, rejection_code: ErrorCode | None) -> None:
+    """Acknowledge the open lease's update, or reject it with `rejection_code`."""
+    assert lease.decision == "open"
+    state = context.state
+    lease.decision = "acknowledged" if rejection_code is None else "rejected"
+    record_answer(state, lease.id, rejection_code)
+    if rejection_code in (None, "invalid"):
+        confirm_upload(state, lease)
+    _release_spool(state, lease)
+    context.observer.on_lease_decided(lease)
+    if not lease.holding:
+        _remove_lease(context, lease)
+
+
+def move_lease(context: Context, lease_id: str, worker_name: str) -> None:
+    """Move the spool reservation. Every worker accepts the lease's ticket, before and after."""
+    state = context.state
+    lease = find_lease(state, lease_id)
+    if lease is None or lease.decision != "open" or worker_name not in state.workers:
+        raise LomaraError("conflict", f"cannot move lease {lease_id} to worker {worker_name}")
+    _release_spool(state, lease)
+    previous_worker, lease.upload_worker = lease.upload_worker, worker_name
+    state.workers[worker_name].reserved_bytes += lease.upload_bytes
+    context.observer.on_lease_moved(lease, previous_worker)
+
+
+def _release_spool(state: ClusterState, lease: Lease) -> None:
+    if worker := state.workers.get(lease.upload_worker):
+        worker.reserved_bytes -= lease.upload_bytes
+    else:
+        state.offline_reserved_bytes[lease.upload_worker] -= lease.upload_bytes
+
+
+def revoke_lease(
+    context: Context, lease: Lease, code: ErrorCode = "lease_ended", reason: StopReason = "revoked"
+) -> None:
+    """Reject the lease's update if it is open, and ask the box to release its capacity."""
+    if reason == "revoked" and lease.decision == "open":
+        for task in get_lease_tasks(context.state, lease):
+            # An ended task's revocations are expected. Release 0.1, without IDs, counted none.
+            if task.status == "running" and task.id:
+                record_error(task, context.state.boxes[lease.box], reason, context.state.time)
+    if lease.running:
+        stop_lease(context, lease, reason, context.state.time)
+        context.send_to_box(context.state.boxes[lease.box], RevokeLease(lease.id))
+    if lease.decision == "open" and lease.train:
+        decide_lease(context, lease, code)
+    elif lease.decision == "open":
+        _abandon_evaluation(context, lease, "timeout" if reason == "expired" else None)
+
+
+def expire_lease(context: Context, lease: Lease) -> None:
+    """End a lease that is past its deadline. Each call escalates by one step."""
+    box = context.state.boxes[lease.box]
+    if lease.holding and box.worker is None:
+        # Safe without a confirmation: an offline box gets nothing before its next Hello.
+        release_lease(context, lease, Release(lease.id, "revoked"))
+    elif lease.running or lease.decision == "open":
+        if lease.train:
+            count_error(context.state, lease, "expired")
+        revoke_lease(context, lease, reason="expired")
+    else:
+        context.send_to_box(box, DisconnectBox(box.name, box.connection))
+
+
+def _remove_lease(context: Context, lease: Lease) -> None:
+    state = context.state
+    jobs = get_lease_jobs(state, lease)
+    box = state.boxes[lease.box]
+    del box.leases[lease.id]
+    release_blob(context, lease.model_id)
+    for job in jobs:
+        del job.leases[lease.box]
+    context.observer.on_box_changed(box)
+
+
+def get_lease_tasks(state: ClusterState, lease: Lease) -> list[Task]:
+    names = (name for job in get_lease_jobs(state, lease) for name in job.tasks)
+    return [state.tasks[name] for name in names if lease.train or name in lease.tasks]
+
+
+def count_error(state: ClusterState, lease: Lease, error_type: str, rejection: str = "") -> None:
+    for task in get_lease_tasks(state, lease):
+        record_error(task, state.boxes[lease.box], error_type, state.time, rejection)

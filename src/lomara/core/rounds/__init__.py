@@ -1,0 +1,1 @@
+"""Rounds, from the first update to the published version."""

@@ -1,0 +1,100 @@
+"""Publication of a sealed round as the next version of each member task."""
+
+from lomara.core.blobs import add_blob, discard_blobs, is_referenceable, release_blob
+from lomara.core.context import Context
+from lomara.core.jobs.demand import finish_if_complete, refresh_demand
+from lomara.core.jobs.families import record_affinity
+from lomara.core.rounds.sealing import advance_round
+from lomara.core.state import ClusterState, Job, Round, RoundSummary, Task, Version
+from lomara.core.tasks.changes import apply_due_changes
+from lomara.core.tasks.retention import apply_retention
+from lomara.core.updates.limits import find_dominant_box, forget_old_norms
+from lomara.protocol.link import RoundAggregated
+
+MAX_SUMMARY_COUNT = 200
+
+
+def publish_round(context: Context, report: RoundAggregated) -> None:
+    """Publish the first valid result for the sealed round, and discard any other."""
+    state = context.state
+    job = state.jobs.get(report.job)
+    sealed = job.sealed_round if job else None
+    blobs = [report.model, report.manifest, *report.member_models, *report.other_manifests]
+    if report.optimizer_state:
+        blobs.append(report.optimizer_state)
+    if (
+        job is None
+        or sealed is None
+        or sealed.id != report.round_id
+        or not all(is_referenceable(state, blob) for blob in blobs)
+    ):
+        discard_blobs(context, blobs)
+        return
+
+    assert sealed.due_time is not None
+    models = report.member_models or [report.model]
+    manifests = (
+        report.manifest,
+        *(report.other_manifests or [report.manifest] * (len(models) - 1)),
+    )
+    for name, model, manifest in zip(job.tasks, models, manifests, strict=True):
+        task = state.tasks[name]
+        version = Version(
+            number=task.versions[-1].number + 1,
+            digest=model.digest,
+            size=model.size,
+            model_id=add_blob(state, model),
+            manifest_id=add_blob(state, manifest),
+            update_count=len(sealed.entries),
+            due_time=sealed.due_time,
+            publish_time=state.time,
+            node=state.leader,
+            job=job.name,
+            metrics=sealed.metrics.get(name, {}),
+            site_metrics=sealed.site_metrics.get(name, {}),
+            publish_wall_time=state.find_wall_time(),
+        )
+        task.dominant_box = find_dominant_box(state, sealed, name)
+        for site, means in sealed.site_metrics.get(name, {}).items():
+            means.version, task.site_metrics[site] = version.number, means
+        append_version(context, job, task, version)
+
+    replaced_ids = [job.model_id, job.optimizer_state_id, *(item.blob_id for item in sealed.sums)]
+    job.model_id, job.model_norm = add_blob(state, report.model), report.model_norm
+    optimizer_state = report.optimizer_state
+    job.optimizer_state_id = add_blob(state, optimizer_state) if optimizer_state else None
+    job.optimizer_members = job.members
+    job.stored_base_versions = report.stored_base_versions or ()
+    job.may_have_statistics = report.stored_base_versions is not None
+    for blob_id in replaced_ids:
+        release_blob(context, blob_id)
+    release_blob(context, job.trunk_id)
+    job.sealed_round = job.trunk_id = None
+    job.empty_members = {name: x for name, x in job.empty_members.items() if name in state.boxes}
+    if job.measure_affinity and len(job.tasks) > 1:
+        _record_summary(state, job, sealed)
+
+    forget_old_norms(context, job)
+    apply_due_changes(context, job)
+    refresh_demand(context, job, changed=True)
+    advance_round(context, job)
+
+
+def append_version(context: Context, job: Job, task: Task, version: Version) -> None:
+    """Make `version` the latest of a member of `job`."""
+    task.versions.append(version)
+    job.contributors = set()
+    apply_retention(context, task)
+    finish_if_complete(context.state, task, job)
+
+
+def _record_summary(state: ClusterState, job: Job, sealed: Round) -> None:
+    affinity = None
+    if sealed.affinity_count:
+        affinity = [[cell / sealed.affinity_count for cell in row] for row in sealed.affinity_total]
+        record_affinity(state, job, affinity)
+    means = [sealed.metrics.get(name, {}).get("loss") for name in job.tasks]
+    losses = [mean.total / mean.weight if mean and mean.weight else None for mean in means]
+    job.summaries.append(RoundSummary(affinity, sealed.affinity_count, losses))
+    # The first summary stays: it is the reference for training progress.
+    del job.summaries[1:-MAX_SUMMARY_COUNT]

@@ -1,0 +1,213 @@
+"""Sealing, aborting and compacting rounds."""
+
+import math
+from collections.abc import Iterator
+
+from lomara.core.blobs import add_blob, discard_blobs, is_referenceable, release_blob
+from lomara.core.commands import DelayRound
+from lomara.core.context import Context
+from lomara.core.jobs.demand import can_publish, get_open_limit, get_open_version, refresh_demand
+from lomara.core.jobs.members import find_member_below_minimum
+from lomara.core.leases.lifecycle import (
+    get_base_version,
+    get_job_leases,
+    list_sibling_jobs,
+    revoke_lease,
+)
+from lomara.core.leases.shared import must_await_shared_lease
+from lomara.core.rounds.learning_rates import compute_recent_staleness
+from lomara.core.state import ClusterState, Job, Lease, Round, Sum
+from lomara.core.updates.empty import review_refused_boxes
+from lomara.core.updates.unacknowledged import is_minimum_uploaded
+from lomara.protocol.link import SumsCompacted
+
+# No DelayRound makes a round last longer than this multiple of round_seconds.
+MAX_ROUND_FACTOR = 2.0
+
+
+def create_round(state: ClusterState) -> Round:
+    state.next_round_id += 1
+    return Round(id=state.next_round_id - 1, open_time=state.time)
+
+
+def list_sum_ids(source: Round) -> list[str]:
+    return [item.blob_id for item in source.sums]
+
+
+def get_end_time(job: Job) -> float:
+    """Return when the open round is due at the latest, if it has min_updates."""
+    current, seconds = job.open_round, job.spec.round_seconds
+    delayed_time = min(current.delayed_end_time, current.open_time + MAX_ROUND_FACTOR * seconds)
+    return max(current.open_time + seconds, delayed_time)
+
+
+def is_abort_due(state: ClusterState, job: Job) -> bool:
+    seconds = job.spec.abort_seconds
+    return bool(seconds and state.time >= job.open_round.open_time + seconds)
+
+
+def advance_round(context: Context, job: Job) -> None:
+    """Seal the open round if it is due, or abort it after abort_seconds under min_updates."""
+    state, spec, current = context.state, job.spec, job.open_round
+    review_refused_boxes(context, job)
+    box_count = current.box_count
+    if (
+        box_count < spec.min_updates
+        or box_count < current.min_box_count
+        or find_member_below_minimum(state, job)
+    ):
+        if is_abort_due(state, job) and not is_minimum_uploaded(state, job):
+            _abort_round(context, job)
+        return
+    if must_await_shared_lease(state, job):
+        # As without its minimum, the round is due no earlier than the end of the wait.
+        current.minimum_time = current.due_time = None
+        return
+    if current.minimum_time is None:
+        current.minimum_time = state.time
+    if current.due_time is None:
+        if _is_delayed(state, job):
+            return
+        if state.time >= current.open_time + spec.round_seconds:
+            current.due_time = max(min(get_end_time(job), state.time), current.minimum_time)
+        elif 0 < (spec.target_updates or 0) <= len(current.boxes) or _is_drained(context, job):
+            current.due_time = state.time
+        else:
+            return
+    if job.sealed_round is None and job.model_id is not None and can_publish(state, job):
+        seal_round(context, job)
+
+
+def seal_round(context: Context, job: Job) -> None:
+    job.sealed_round, job.open_round = job.open_round, create_round(context.state)
+    job.recent_staleness = compute_recent_staleness(
+        job.spec.optimizer, job.recent_staleness, job.sealed_round.entries
+    )
+    revoke_unusable_leases(context, job)
+    refresh_demand(context, job, changed=True)
+
+
+def delay_round(context: Context, command: DelayRound) -> None:
+    job = context.state.jobs[command.job]
+    job.open_round.delayed_end_time, job.open_round.due_time = command.end_time, None
+    context.observer.on_job_changed(job)
+
+
+def iterate_last_round_leases(state: ClusterState, job: Job) -> Iterator[Lease]:
+    """Yield the leases with an expected update that no round after the open one would accept."""
+    base_version = get_open_version(state, job) - 1 - get_open_limit(state, job, "max_staleness")
+    for box_name, lease_id in job.leases.items():
+        lease = state.boxes[box_name].leases[lease_id]
+        if get_base_version(lease) > base_version:
+            return  # The leases are in grant order.
+        if lease.train and _is_update_expected(state, job, box_name):
+            yield lease
+
+
+def _is_delayed(state: ClusterState, job: Job) -> bool:
+    """A delay ends early once it saves no update, so a vanished box never holds a seal."""
+    if state.time >= job.open_round.delayed_end_time or state.time >= get_end_time(job):
+        return False
+    return next(iterate_last_round_leases(state, job), None) is not None
+
+
+def _is_drained(context: Context, job: Job) -> bool:
+    """Whether the job is cancelled and expects no further update."""
+    state = context.state
+    for task in job.tasks:
+        if state.tasks[task].status != "cancelled":
+            return False
+    # Every step of the clock calls this, so it scans again only when the last scan is used up.
+    boxes = context.expected_boxes.setdefault(job.name, [])
+    while boxes and not _is_update_expected(state, job, boxes[-1]):
+        boxes.pop()
+    if not boxes:
+        boxes += [box for box in job.leases if _is_update_expected(state, job, box)]
+    return not boxes
+
+
+def _is_update_expected(state: ClusterState, job: Job, box_name: str) -> bool:
+    if box_name not in job.leases:
+        return False
+    lease = state.boxes[box_name].leases[job.leases[box_name]]
+    return lease.decision == "open" and (lease.running or not lease.holding)
+
+
+def count_open_updates(state: ClusterState, job: Job) -> int:
+    """Count the updates that may still be acknowledged, whether their upload has ended or not."""
+    return sum(lease.train and lease.decision == "open" for lease in get_job_leases(state, job))
+
+
+def stop_cancelled_leases(context: Context, job: Job) -> None:
+    """An update that is completely uploaded may still be acknowledged and published.
+
+    A merged lease continues while any of its tasks is not cancelled.
+    """
+    for lease in get_job_leases(context.state, job):
+        statuses = {task.status for task in context.state.find_tasks(lease.task_keys)}
+        if lease.is_interruptible and statuses == {"cancelled"}:
+            revoke_lease(context, lease)
+    advance_round(context, job)
+
+
+def revoke_unusable_leases(context: Context, job: Job) -> None:
+    """Revoke the job's training leases whose update none of its rounds could accept any more."""
+    state = context.state
+    oldest_base_version = (
+        get_open_version(state, job) - 1 - get_open_limit(state, job, "max_staleness")
+    )
+    is_publishing = can_publish(state, job)
+    for lease in get_job_leases(state, job):
+        if lease.decision != "open" or not lease.train:
+            continue
+        if is_publishing and get_base_version(lease) >= oldest_base_version:
+            return  # The leases are in grant order, so the later ones are no staler.
+        if is_publishing:
+            revoke_lease(context, lease, "stale")
+        else:
+            revoke_lease(context, lease)
+
+
+def _abort_round(context: Context, job: Job) -> None:
+    """Release the round's leases. Its acknowledged updates wait for the round that publishes."""
+    job.open_round.open_time = context.state.time
+    if job.demand != "train":
+        return
+    job.abort_count += 1
+    context.observer.on_work_discarded(job)
+    for lease in get_job_leases(context.state, job):
+        is_needed = any(
+            context.state.time < lease.start_time + (other.spec.abort_seconds or math.inf)
+            for other in list_sibling_jobs(context.state, lease, job)
+        )
+        if lease.train and lease.is_interruptible and lease.decision == "open" and not is_needed:
+            revoke_lease(context, lease)
+    context.observer.on_job_changed(job)
+
+
+def compact_sums(context: Context, report: SumsCompacted) -> None:
+    """Replace a prefix of an open round's sums with their total.
+
+    A sealed round is left alone, because an aggregation may be reading its sums.
+    """
+    state = context.state
+    job = next((job for job in state.jobs.values() if job.open_round.id == report.round_id), None)
+    sums = job.open_round.sums if job else []
+    replaced = [item for item in sums if item.end_index <= report.end_index]
+    if (
+        job is None
+        or len(replaced) < 2
+        or replaced[-1].end_index != report.end_index
+        or not is_referenceable(state, report.blob)
+    ):
+        discard_blobs(context, [report.blob])
+        return
+    total = Sum(add_blob(state, report.blob), 0, report.end_index, 1.0, job.members)
+    if all(item.update_count for item in replaced):
+        total.update_count = sum(item.update_count for item in replaced)
+        total.weight = sum(item.weight for item in replaced)
+    sums[: len(replaced)] = [total]
+    for item in replaced:
+        release_blob(context, item.blob_id)
+    if any(item.blob_id in state.unreadable_blob_ids for item in replaced):
+        refresh_demand(context, job, changed=True)  # A worker still had that sum in its subtotal.

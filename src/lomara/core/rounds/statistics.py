@@ -1,0 +1,70 @@
+"""Which base versions a round's normalization statistics need, and where a worker finds them."""
+
+from collections import defaultdict
+from collections.abc import Iterable
+
+from lomara.core.blobs import get_blob
+from lomara.core.jobs.demand import get_latest_version
+from lomara.core.jobs.members import has_member_weights
+from lomara.core.leases.lifecycle import get_base_version, get_job_leases
+from lomara.core.state import ClusterState, Job, Round, Task
+from lomara.core.tasks.retention import list_versions
+from lomara.protocol.statistics import BaseWeights, StatisticsPlan
+from lomara.protocol.values import Blob
+
+
+def plan_statistics(state: ClusterState, job: Job, sealed: Round) -> StatisticsPlan | None:
+    """Return None if the job's model is known to have no statistics."""
+    if not job.may_have_statistics:
+        return None
+    latest_version = get_latest_version(state, job)
+    base_weights = _sum_weights((entry.base_version, entry.weight) for entry in sealed.entries)
+    later_bases = _find_later_bases(state, job)
+    available = {latest_version}
+    if job.optimizer_state_id is not None:
+        available.update(job.stored_base_versions)
+    base_models = {}
+    for version in sorted((base_weights.keys() | later_bases) - available):
+        models = [_find_base_model(state, state.tasks[name], version) for name in job.tasks]
+        if all(models):
+            base_models[version] = [model for model in models if model]
+    available.update(base_models)
+    plan = StatisticsPlan(latest_version, {}, tuple(sorted(later_bases & available)))
+    plan.base_models = base_models
+    if base_weights.keys() <= available:
+        plan.base_weights = base_weights
+        if has_member_weights(job, sealed):
+            plan.head_base_weights = {task: _sum_head_weights(sealed, task) for task in job.tasks}
+    return plan
+
+
+def _sum_weights(weights: Iterable[tuple[int, float]]) -> BaseWeights:
+    totals: BaseWeights = defaultdict(float)
+    for base_version, weight in weights:
+        totals[base_version] += weight
+    return dict(totals)
+
+
+def _sum_head_weights(sealed: Round, task: str) -> BaseWeights:
+    return _sum_weights((x.base_version, x.get_member_weight(task)) for x in sealed.entries)
+
+
+def _find_later_bases(state: ClusterState, job: Job) -> set[int]:
+    """Return the published versions on which an update of a later round can be based."""
+    versions = {entry.base_version for entry in job.open_round.entries}
+    for lease in get_job_leases(state, job):
+        if lease.train and lease.decision == "open":
+            versions.add(get_base_version(lease))
+    if job.spec.max_staleness > 0:  # It is leased until the sealed round is published.
+        versions.add(get_latest_version(state, job))
+    return versions
+
+
+def _find_base_model(state: ClusterState, task: Task, number: int) -> Blob | None:
+    """Return a readable model with the tensors that the task's leases of that version trained."""
+    if number == 0 and task.has_replaced_trunk:
+        return None
+    model_id = next((x.model_id for x in list_versions(task) if x.number == number), None)
+    if model_id is None or model_id in state.unreadable_blob_ids:
+        return None
+    return get_blob(state, model_id) if state.blobs[model_id].copies else None

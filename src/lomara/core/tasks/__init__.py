@@ -1,0 +1,1 @@
+"""Tasks: their submission, changes, retention and accounts."""

@@ -1,0 +1,315 @@
+"""Changes to the spec of a task that exists.
+
+A change from version n applies when version n - 1 is the latest: to every later lease, and to the
+round that publishes n. So no aggregation and no repetition of one sees two specs.
+"""
+
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from lomara.core.context import Context
+from lomara.core.evaluations.ranking import record_ranking
+from lomara.core.evaluations.results import (
+    discard_evaluations,
+)
+from lomara.core.evaluations.retries import clear_failures
+from lomara.core.jobs.composition import create_job_spec, get_last_version, list_scalars
+from lomara.core.jobs.demand import (
+    can_publish,
+    finish_if_complete,
+    get_latest_version,
+    get_open_limit,
+    get_open_version,
+    is_complete,
+    is_evaluation_closed,
+    refresh_demand,
+)
+from lomara.core.jobs.families import SHARED_KEYS
+from lomara.core.jobs.members import count_member_boxes
+from lomara.core.leases.lifecycle import (
+    get_base_version,
+    get_job_leases,
+    list_sibling_jobs,
+    revoke_lease,
+)
+from lomara.core.leases.shared import iterate_shared_leases
+from lomara.core.rounds.sealing import advance_round, revoke_unusable_leases
+from lomara.core.state import ClusterState, Job, Task
+from lomara.core.tasks.bundles import check_bundle
+from lomara.core.tasks.retention import apply_retention
+from lomara.core.updates.empty import readmit_refused_boxes
+from lomara.core.updates.limits import review_limits
+from lomara.protocol.api import TaskChange
+from lomara.protocol.errors import LomaraError
+from lomara.protocol.merge_patches import Patch, apply_change, apply_patch, create_patch
+from lomara.protocol.tasks import TaskSpec
+
+MAX_PENDING_CHANGE_COUNT = 100
+MAX_APPLIED_CHANGE_COUNT = 100
+# What a lease's evaluation and its update depend on, besides its base version.
+_EVALUATION_KEYS = ("config", "trainer", "bundle", "max_sample_count", "tensor_order")
+_LEASE_KEYS = (*_EVALUATION_KEYS, "max_update_norm", "max_norm_ratio")
+
+
+class ChangePlan(NamedTuple):
+    from_version: int
+    patches: dict[str, Patch]  # By task. The members of a merged job change a shared key together.
+    spec: TaskSpec  # Of the named task, from that version on.
+    earlier_update_count: (
+        int  # Those that from_version keeps, though they were made with the previous spec.
+    )
+    unpublished_update_count: int  # Acknowledged, but beyond the new max_versions.
+
+
+def plan_change(
+    state: ClusterState, task: Task, patch: Patch, from_version: int | None
+) -> ChangePlan:
+    """Validate a change. Without from_version, it applies to the first version that it can."""
+    job, name = state.jobs[task.job], task.spec.name
+    open_version = get_open_version(state, job)
+    number = open_version if from_version is None else from_version
+    if number < open_version:
+        raise LomaraError(
+            "conflict",
+            f"version {number} of task {name!r} is published or being aggregated; "
+            f"from_version must be at least {open_version}",
+        )
+    patches = {name: patch}
+    if shared := {key: value for key, value in patch.items() if key in SHARED_KEYS}:
+        patches = dict.fromkeys(job.tasks, shared) | patches
+    specs = {
+        member: _validate_changes(state, state.tasks[member], TaskChange(number, item, state.time))
+        for member, item in patches.items()
+    }
+    is_immediate = number == open_version and job.sealed_round is None
+    earlier_count = 0
+    if is_immediate and _is_lease_changed(task.spec, specs[name]):
+        earlier_count = sum(entry.staleness == 0 for entry in job.open_round.entries)
+        earlier_count += _count_shared_leases(state, job)
+    unpublished_count = 0
+    if number == open_version:
+        if (max_staleness := specs[name].max_staleness) < get_open_limit(
+            state, job, "max_staleness"
+        ):
+            earlier_count += sum(x.staleness > max_staleness for x in job.open_round.entries)
+        unpublished_count = _check_last_version(state, job, specs[name])
+        _check_shared_leases(state, job, specs[name])
+    if earlier_count and from_version is not None:
+        raise LomaraError(
+            "conflict",
+            f"version {number} of task {name!r} already has {earlier_count} updates made with the "
+            f"current settings; use from_version={number + 1}, or omit it to keep them",
+        )
+    return ChangePlan(number, patches, specs[name], earlier_count, unpublished_count)
+
+
+def count_earlier_evaluations(task: Task, spec: TaskSpec) -> int:
+    """Count the results of a task that only evaluates which `spec` would have made differently.
+
+    An extension keeps them apart only if version 0 needs no further one.
+    """
+    latest = task.versions[-1]
+    count = latest.evaluation_count
+    if spec.max_versions == 0 and is_evaluation_closed(task, latest):
+        return count
+    is_mixed = task.spec.max_versions == 0 and count < spec.evaluation_box_count
+    is_affected = is_mixed or spec.max_versions == 0
+    return count if is_affected and _is_lease_changed(task.spec, spec) else 0
+
+
+def ends_evaluation_early(task: Task, plan: ChangePlan) -> bool:
+    """Whether the change leaves the latest version with fewer results than evaluation_box_count."""
+    latest, spec = task.versions[-1], plan.spec
+    is_changed = _is_lease_changed(task.spec, spec, _EVALUATION_KEYS)
+    return (
+        (is_changed or latest.has_earlier_evaluations)
+        and plan.from_version == latest.number + 1
+        and spec.max_versions != 0
+        and 0 < latest.evaluation_count < spec.evaluation_box_count
+    )
+
+
+def _count_shared_leases(state: ClusterState, job: Job) -> int:
+    """Count the open leases on the latest version that continue for another group of a split."""
+    return sum(
+        bool(list_sibling_jobs(state, lease, job))
+        for lease in get_job_leases(state, job)
+        if lease.train
+        and lease.decision == "open"
+        and get_base_version(lease) == get_latest_version(state, job)
+    )
+
+
+def _check_shared_leases(state: ClusterState, job: Job, spec: TaskSpec) -> None:
+    """Refuse limits that the open round already exceeds for a lease that another group awaits."""
+    if (lease := next(iterate_shared_leases(state, job), None)) is None:
+        return
+    number = get_open_version(state, job)
+    for key, value, min_value in (
+        ("max_versions", spec.max_versions, number),
+        ("max_staleness", spec.max_staleness, number - 1 - get_base_version(lease)),
+    ):
+        if value is not None and value < min_value:
+            raise LomaraError(
+                "conflict",
+                f"{key}={value} would end leases that task {spec.name!r} shares with another group "
+                f"of its split; use {key}={min_value}, or repeat the change once they have ended",
+            )
+
+
+def _check_last_version(state: ClusterState, job: Job, spec: TaskSpec) -> int:
+    """Refuse to end before an open round with its minimum. Count the updates of a smaller one."""
+    current, number = job.open_round, get_open_version(state, job)
+    if spec.max_versions is None or spec.max_versions >= number or not can_publish(state, job):
+        return 0
+    min_updates = min(job.spec.min_updates, spec.min_updates)
+    box_count = max(count_member_boxes(current, name) for name in job.tasks)
+    if box_count >= max(min_updates, current.min_box_count):
+        raise LomaraError(
+            "conflict",
+            f"version {number} of task {spec.name!r} already has {len(current.entries)} "
+            f"acknowledged updates, which max_versions={spec.max_versions} would never publish; "
+            f"use max_versions={number}",
+        )
+    return len(current.entries)
+
+
+def _validate_changes(state: ClusterState, task: Task, added: TaskChange) -> TaskSpec:
+    """Check each spec that the task will have, and return the one that `added` makes."""
+    spec = result = task.spec
+    if len(task.pending_changes) >= MAX_PENDING_CHANGE_COUNT:
+        raise LomaraError(
+            "too_large", f"task {spec.name!r} has {MAX_PENDING_CHANGE_COUNT} pending changes"
+        )
+    budget = task.info.privacy
+    for change in insert_change(task.pending_changes, added):
+        previous_version = change.from_version - 1
+        last_version = get_last_version(task, spec)
+        if change is added and last_version is not None and previous_version > last_version:
+            raise LomaraError(
+                "conflict",
+                f"task {spec.name!r} ends at version {last_version}, before "
+                f"from_version={change.from_version}; raise max_versions first",
+            )
+        previous = spec
+        spec = apply_patch(spec, change.changes) if change is added else apply_change(spec, change)
+        if spec.max_versions is not None and spec.max_versions < previous_version:
+            raise LomaraError(
+                "conflict",
+                f"max_versions={spec.max_versions} is below version {previous_version}, which task "
+                f"{spec.name!r} has when the change from version {change.from_version} applies",
+            )
+        is_extended = spec.max_versions != previous.max_versions
+        if budget and is_extended and (spec.max_versions or 10**15) > budget.last_version:
+            raise LomaraError(
+                "conflict",
+                f"the privacy budget of task {spec.name!r} ends at version {budget.last_version}; "
+                f"max_versions={spec.max_versions} is beyond it",
+            )
+        if change is added:
+            check_bundle(state, spec)
+            result = spec
+    return result
+
+
+def insert_change(changes: list[TaskChange], added: TaskChange) -> list[TaskChange]:
+    return sorted([*changes, added], key=lambda change: change.from_version)
+
+
+def _is_lease_changed(
+    previous: TaskSpec, spec: TaskSpec, keys: tuple[str, ...] = _LEASE_KEYS
+) -> bool:
+    is_changed = any(getattr(previous, key) != getattr(spec, key) for key in keys)
+    # Unlike ==, create_patch distinguishes 1, 1.0 and True.
+    return is_changed or bool(create_patch(previous.config, spec.config))
+
+
+def update_task(context: Context, task: Task, patch: Patch, from_version: int | None) -> None:
+    state = context.state
+    plan = plan_change(state, task, patch, from_version)
+    for name, changes in plan.patches.items():
+        member, change = state.tasks[name], TaskChange(plan.from_version, changes, state.time)
+        member.pending_changes = insert_change(member.pending_changes, change)
+    job = state.jobs[task.job]
+    record_ranking(task, plan.spec)
+    if job.sealed_round is None:
+        apply_due_changes(context, job)
+        advance_round(context, job)
+    elif plan.from_version == get_open_version(state, job):
+        # No aggregation reads this key, and the sealed round may need the space that it frees.
+        if plan.spec.retain_versions != task.spec.retain_versions:
+            task.spec = replace(task.spec, retain_versions=plan.spec.retain_versions)
+            apply_retention(context, task)
+        revoke_unusable_leases(context, job)
+        refresh_demand(context, job)
+
+
+def apply_due_changes(context: Context, job: Job) -> None:
+    """Apply the changes from the version of the open round. No round is sealed."""
+    state = context.state
+    latest_version = get_latest_version(state, job)
+    tasks = [state.tasks[name] for name in job.tasks]
+    previous_specs = [task.spec for task in tasks]
+    for task in tasks:
+        while task.pending_changes and task.pending_changes[0].from_version <= latest_version + 1:
+            change = task.pending_changes.pop(0)
+            task.spec = apply_change(task.spec, change)
+            task.changes = [*task.changes, change][-MAX_APPLIED_CHANGE_COUNT:]
+    if all(task.spec is spec for task, spec in zip(tasks, previous_specs, strict=True)):
+        return
+    job.spec = replace(create_job_spec(tasks), merge_size=job.spec.merge_size)
+    job.scalars = list_scalars([task.spec for task in tasks])
+    readmit_refused_boxes(job)
+    review_limits(context, job)
+    job.open_round.due_time = None
+    if job.open_round.box_count < job.spec.min_updates:
+        job.open_round.minimum_time = None
+    for previous, task in zip(previous_specs, tasks, strict=True):
+        is_extended = job.spec.max_versions != latest_version
+        _update_rankings(task, previous)
+        is_extended = not is_complete(task, job)
+        apply_retention(context, task)
+        if task.status == "finished" and is_extended:
+            task.status = "paused" if task.was_paused else "running"
+            reopen_round(state, job)
+        finish_if_complete(state, task, job)
+    pairs = zip(previous_specs, tasks, strict=True)
+    if any(_is_lease_changed(spec, task.spec) for spec, task in pairs):
+        job.empty_members = {}  # The new settings may select other samples.
+        _revoke_latest_leases(context, job)
+    for previous, task in zip(previous_specs, tasks, strict=True):
+        if _is_lease_changed(previous, task.spec, _EVALUATION_KEYS):
+            discard_evaluations(context, task)
+        clear_failures(task)  # The change may repair what made `evaluate` fail.
+    revoke_unusable_leases(context, job)
+    # An observer derives what it knows of a job from the spec that the job had at first.
+    context.observer.on_job_removed(job)
+    refresh_demand(context, job, changed=True)
+
+
+def _update_rankings(task: Task, previous: TaskSpec) -> None:
+    """Only the removal of best_metric releases the versions that were the best."""
+    is_scheduled = any(change.changes.get("best_metric") for change in task.pending_changes)
+    if task.spec.best_metric or is_scheduled:
+        record_ranking(task, previous)
+    else:
+        task.rankings = []
+
+
+def _revoke_latest_leases(context: Context, job: Job) -> None:
+    """Accept no further update of the latest version from the previous settings."""
+    state = context.state
+    context.observer.on_work_discarded(job)
+    for lease in get_job_leases(state, job):
+        if not lease.train or get_base_version(lease) != get_latest_version(state, job):
+            continue
+        if list_sibling_jobs(state, lease, job):
+            continue  # Its receipt holds for every group, so plan_change counts it as earlier.
+        revoke_lease(context, lease)
+
+
+def reopen_round(state: ClusterState, job: Job) -> None:
+    """Start the round's time now."""
+    current = job.open_round
+    current.open_time, current.due_time = state.time, None

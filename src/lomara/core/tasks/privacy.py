@@ -1,0 +1,58 @@
+"""What differential privacy changes in a task's rounds. docs/privacy.md has the guarantee."""
+
+from collections import defaultdict
+
+from msgspec.structs import replace
+
+from lomara.core.context import Context
+from lomara.core.jobs.demand import refresh_demand
+from lomara.core.state import ClusterState, Job, Round
+from lomara.protocol.tasks import PrivacyBudget
+from lomara.protocol.values import parse_lease_id
+
+
+def compute_noise_deviation(state: ClusterState, job: Job, sealed: Round) -> float:
+    """Return the standard deviation of the noise on each element of the round's sum, or 0.
+
+    It grows with the largest total weight of one box, which may have several updates in the round.
+    So every version costs the same part of the budget.
+    """
+    budget = state.tasks[job.tasks[0]].info.privacy
+    if budget is None or job.spec.privacy is None:
+        return 0.0
+    weights: defaultdict[str, float] = defaultdict(float)
+    for entry in sealed.entries:
+        weights[parse_lease_id(entry.lease)[0]] += entry.weight
+    return budget.noise_multiplier * job.spec.privacy.clip_norm * max(weights.values())
+
+
+def exhaust_budgets(context: Context) -> None:
+    """After a restore: the lost history may have published versions up to each task's budget."""
+    state = context.state
+    for task in state.tasks.values():
+        job, budget, latest = state.jobs[task.job], task.info.privacy, task.versions[-1].number
+        if budget is None or latest == budget.last_version:
+            continue
+        spent = PrivacyBudget(budget.noise_multiplier, budget.epsilons, latest)
+        task.info = replace(task.info, privacy=spent)
+        task.pending_changes = []
+        job.spec = replace(job.spec, max_versions=latest)
+        if task.status != "cancelled":
+            task.status = "finished"
+        if job.sealed_round is not None:
+            # A second aggregation would publish the same sum with other noise.
+            _prepend_round(job.open_round, job.sealed_round)
+            job.sealed_round = None
+        refresh_demand(context, job, changed=True)
+
+
+def _prepend_round(current: Round, earlier: Round) -> None:
+    """The updates stay stored and listed as pending."""
+    offset = earlier.sums[-1].end_index
+    current.sums = earlier.sums + [
+        replace(item, start_index=item.start_index + offset, end_index=item.end_index + offset)
+        for item in current.sums
+    ]
+    current.entries = earlier.entries + current.entries
+    current.boxes |= earlier.boxes
+    current.total_weight += earlier.total_weight

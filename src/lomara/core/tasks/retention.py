@@ -1,0 +1,105 @@
+"""Which versions of a task keep their model: the recent ones, the pinned ones and the best ones."""
+
+from lomara.core.blobs import release_blob
+from lomara.core.context import Context
+from lomara.core.evaluations.panels import list_candidates
+from lomara.core.evaluations.ranking import is_open, update_candidates
+from lomara.core.state import Task, Version
+from lomara.protocol.errors import LomaraError
+
+MAX_VERSION_RECORD_COUNT = 1000
+MAX_PINNED_COUNT = 100
+# Of the boxes and sites in a task's versions that only a change of best_metric would compare.
+MAX_SPARE_RESULT_COUNT = 2000
+
+
+def list_versions(task: Task) -> list[Version]:
+    """Return every record, in order."""
+    return task.kept_versions + task.versions
+
+
+def get_version(task: Task, number: int) -> Version:
+    first, last = task.versions[0].number, task.versions[-1].number
+    if first <= number <= last:
+        return task.versions[number - first]
+    for version in task.kept_versions:
+        if version.number == number:
+            return version
+    raise LomaraError(
+        "not_found",
+        f"task {task.spec.name!r} has no record of version {number}; "
+        f"it has versions {first} to {last}",
+    )
+
+
+def get_retained_version(task: Task, number: int) -> Version:
+    version = get_version(task, number)
+    if version.model_id is None:
+        raise LomaraError(
+            "not_found",
+            f"version {number} of task {task.spec.name!r} was deleted: "
+            f"{_describe_deletion(task, number)}",
+        )
+    return version
+
+
+def _describe_deletion(task: Task, number: int) -> str:
+    for version in task.versions:
+        if version.restored_from is not None and version.restored_from < number < version.number:
+            return f"a recovery continued from version {version.restored_from}"
+    return f"retain_versions={task.spec.retain_versions}"
+
+
+def _list_retained_versions(task: Task) -> list[Version]:
+    return [version for version in list_versions(task) if version.model_id]
+
+
+def find_best_version(task: Task) -> Version | None:
+    return next(iter(list_candidates(task)), None)
+
+
+def release_version(context: Context, version: Version) -> None:
+    release_blob(context, version.model_id)
+    release_blob(context, version.manifest_id)
+    version.model_id = version.manifest_id = None
+    version.site_evaluations, version.lost_rankings = {}, ()
+    version.reserved_means = []
+    _delete_results(version)
+
+
+def _delete_results(version: Version) -> None:
+    """Its means stay, and take no further result, which could be of a box that they include."""
+    if version.results:
+        version.has_deleted_results = version.has_earlier_evaluations = True
+    version.results, version.site_metrics = {}, {}
+
+
+def apply_retention(context: Context, task: Task) -> None:
+    """Rank the versions, and delete the models and results that the task needs no longer."""
+    retained = _list_retained_versions(task)
+    candidate_numbers = update_candidates(context.state, task, retained)
+    first_recent_number = task.versions[-1].number - task.spec.retain_versions + 1
+    result_count = 0
+    for version in reversed(retained):
+        if version.number in candidate_numbers or is_open(task, version):
+            continue
+        if version.number < first_recent_number and not version.is_pinned:
+            release_version(context, version)
+        result_count += len(version.results) + len(version.site_metrics)
+        if result_count > MAX_SPARE_RESULT_COUNT:
+            _delete_results(version)
+    old_versions = task.kept_versions + task.versions[:-MAX_VERSION_RECORD_COUNT]
+    task.kept_versions = [version for version in old_versions if version.model_id]
+    del task.versions[:-MAX_VERSION_RECORD_COUNT]
+
+
+def pin_version(context: Context, task: Task, number: int, is_pinned: bool) -> None:
+    version = get_retained_version(task, number) if is_pinned else get_version(task, number)
+    pinned_count = sum(other.is_pinned for other in list_versions(task))
+    if is_pinned and not version.is_pinned and pinned_count >= MAX_PINNED_COUNT:
+        raise LomaraError(
+            "too_large",
+            f"task {task.spec.name!r} has {MAX_PINNED_COUNT} pinned versions; unpin some",
+        )
+    version.is_pinned = is_pinned
+    apply_retention(context, task)

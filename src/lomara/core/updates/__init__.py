@@ -1,0 +1,1 @@
+"""Updates: their limits, and their commit into a round."""

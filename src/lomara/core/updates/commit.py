@@ -1,0 +1,259 @@
+"""Commit of updates."""
+
+from lomara.core.blobs import add_blob, discard_blobs, is_referenceable
+from lomara.core.context import Context
+from lomara.core.jobs.demand import get_latest_version, get_open_version
+from lomara.core.jobs.members import STALENESS_EXPONENT, record_empty_members
+from lomara.core.leases.lifecycle import (
+    count_error,
+    decide_lease,
+    find_lease,
+    get_answer,
+    get_base_version,
+    get_lease_jobs,
+    get_lease_tasks,
+    revoke_lease,
+)
+from lomara.core.rounds.sealing import advance_round
+from lomara.core.state import ClusterState, Job, Lease, ManifestEntry, Round, Sum
+from lomara.core.tasks.error_counts import record_error
+from lomara.core.tasks.records import get_lease_record, record_update
+from lomara.core.updates.empty import refuse_empty_updates
+from lomara.core.updates.limits import record_accepted_norms, record_excess, record_failed_lease
+from lomara.core.updates.metrics import (
+    add_scalars,
+    add_site_scalars,
+    allows_site_mean,
+    count_non_finite,
+    is_non_finite,
+    select_declared_scalars,
+)
+from lomara.protocol.box import Rejection
+from lomara.protocol.gateways import is_gateway_worker
+from lomara.protocol.identifiers import UNASSIGNED_TASK_ID
+from lomara.protocol.link import (
+    AnswerBox,
+    CheckHeldUpdate,
+    SumOrigin,
+    SumStored,
+    SumVerdict,
+    Update,
+    UpdateRejected,
+)
+from lomara.protocol.tasks import Member
+
+# Cluster seconds past its deadline for which an update waits for its gateway to return, at most.
+GATEWAY_RESTART_SECONDS = 120.0
+
+
+def commit_sum(context: Context, report: SumStored) -> SumVerdict:
+    """Acknowledge every update of the sum, or none of them."""
+    state = context.state
+    verdict = SumVerdict(report.blob.id, [], [])
+    open_leases: dict[str, Lease] = {}
+    for update in report.updates:
+        lease = find_lease(state, update.lease)
+        if lease is not None and not _has_origin(lease, report.origin):
+            message = f"the update of {lease.id} is for another task or base model"
+            verdict.rejected.append(Rejection(lease.id, "conflict", message))
+            continue
+        enforce_min_boxes(context, lease)
+        if lease is not None and lease.decision == "open":
+            if lease.train and update.sample_count > 0 and update.weight > 0:
+                open_leases[lease.id] = lease
+                continue
+            count_error(state, lease, "invalid", "the update is empty, or its lease only evaluates")
+            decide_lease(context, lease, "invalid")
+        answer = get_answer(state, update.lease)
+        if isinstance(answer, Rejection):
+            verdict.rejected.append(answer)
+        else:
+            verdict.acknowledged.append(update.lease)
+
+    leases = list(open_leases.values())
+    if (
+        len(leases) < len(report.updates)
+        or len({(lease.model_id, lease.tasks, lease.base_versions) for lease in leases}) != 1
+        or not is_referenceable(state, report.blob)
+    ):
+        discard_blobs(context, [report.blob])
+        return verdict
+
+    jobs = get_lease_jobs(state, leases[0])
+    if refused := refuse_empty_updates(context, jobs, report, leases):
+        answers = (get_answer(state, lease.id) for lease in refused)
+        verdict.rejected += (answer for answer in answers if isinstance(answer, Rejection))
+        discard_blobs(context, [report.blob])
+        return verdict
+
+    for job in jobs:
+        _add_sum(state, job, report, leases)
+        record_accepted_norms(context, job, report, leases)
+    for lease in leases:
+        decide_lease(context, lease, None)
+    for job in jobs:
+        advance_round(context, job)
+    verdict.acknowledged = list(open_leases)
+    return verdict
+
+
+def enforce_min_boxes(context: Context, lease: Lease | None) -> None:
+    """Revoke an open lease whose box has raised min_boxes above the min_updates of its grant.
+
+    A receipt would impose min_boxes on a round that may have too few eligible boxes.
+    With min_sum_size, a reserved update stays: its sum may have left the site, and would differ
+    from the partners' next sum by exactly this update.
+    """
+    state = context.state
+    if lease is None or lease.decision != "open":
+        return
+    box = state.boxes[lease.box]
+    if lease.sum_id and state.gateway_sites.get(box.site, 1) > 1:
+        return
+    rules = box.capacity.privacy
+    if rules and _get_granted_min_updates(state, lease) < rules.min_boxes:
+        revoke_lease(context, lease)
+
+
+def _get_granted_min_updates(state: ClusterState, lease: Lease) -> int:
+    records = (get_lease_record(state, lease, task) for task in get_lease_tasks(state, lease))
+    return max((record.spec.min_updates for record in records), default=0)
+
+
+def _has_origin(lease: Lease, origin: SumOrigin | None) -> bool:
+    """A node of an earlier release drops the fields that it does not know, so those may be empty.
+
+    The history needs no check: it is a part of the lease's ID.
+    """
+    return origin is None or (
+        origin.model_id == lease.model_id
+        and all(
+            task_id == expected_id or UNASSIGNED_TASK_ID in (task_id, expected_id)
+            for task_id, expected_id in zip(origin.task_ids, lease.task_ids, strict=False)
+        )
+    )
+
+
+def _add_sum(state: ClusterState, job: Job, report: SumStored, leases: list[Lease]) -> None:
+    """A seal rejects the leases that it makes stale, so every open lease is fresh enough."""
+    current = job.open_round
+    base_version = get_base_version(leases[0])
+    staleness = get_open_version(state, job) - 1 - base_version
+    scale = (1.0 + staleness) ** -STALENESS_EXPONENT
+    index = current.sums[-1].end_index if current.sums else 0
+    item = Sum(
+        add_blob(state, report.blob), index, index + 1, scale, _get_source_members(job, leases[0])
+    )
+    item.update_count, item.weight = len(leases), sum(update.weight for update in report.updates)
+    current.sums.append(item)
+    current.total_weight += item.weight
+    box_names = [lease.box for lease in leases]
+    for update, box_name in zip(report.updates, box_names, strict=True):
+        record_empty_members(job, box_name, update)
+    current.boxes.update(box_names)
+    if base_version == get_latest_version(state, job):
+        job.contributors.update(box_names)
+    first_task = state.tasks[job.tasks[0]]
+    has_affinity = job.measure_affinity and leases[0].tasks == job.tasks
+    for update, lease, box_name in zip(report.updates, leases, box_names, strict=True):
+        if rules := state.boxes[box_name].capacity.privacy:
+            # The task may have lowered min_updates since the grant.
+            current.min_box_count = max(current.min_box_count, rules.min_boxes)
+        sample_count = 1 if job.spec.privacy else update.sample_count
+        entry = ManifestEntry(update.lease, sample_count, staleness, update.weight * scale)
+        entry.base_version = base_version
+        entry.bundle = get_lease_record(state, lease, first_task).spec.bundle
+        if update.members:
+            entry.members, entry.undiscounted_weight = update.members, update.weight
+        current.entries.append(entry)
+        if has_affinity:
+            _add_affinity(current, update, len(job.tasks))
+    sites = [state.boxes[name].site for name in box_names]
+    omitted_sites = _find_sites_without_mean(state, box_names)
+    earlier_tenants: set[str] = set()
+    for name in job.tasks:
+        task = state.tasks[name]
+        task.acknowledged_count += len(leases)
+        for lease, site in zip(leases, sites, strict=True):
+            record_update(get_lease_record(state, lease, task), site, earlier_tenants)
+            task.site_update_counts[site] = task.site_update_counts.get(site, 0) + 1
+        earlier_tenants.add(task.spec.tenant)
+        for update, box_name in zip(report.updates, box_names, strict=True):
+            scalars, weight = update.scalars.get(name), update.get_member_weight(name)
+            if scalars and len(job.tasks) > 1:
+                scalars = select_declared_scalars(task.spec, scalars)
+            if scalars and weight:
+                means, best_metric = current.metrics.setdefault(name, {}), task.spec.best_metric
+                add_scalars(job, means, scalars, weight)
+                count_non_finite(job.scalars, means, scalars)
+                if best_metric and is_non_finite(scalars, best_metric):
+                    record_error(task, state.boxes[box_name], "not_finite", state.time)
+                by_site = current.site_metrics.setdefault(name, {})
+                if state.boxes[box_name].site not in omitted_sites:
+                    add_site_scalars(job, by_site, state.boxes[box_name], scalars, weight)
+
+
+def _find_sites_without_mean(state: ClusterState, box_names: list[str]) -> set[str]:
+    """With min_sum_size, each update of a sum has the mean of all, so one min_boxes covers all."""
+    sites = {box.site for name in box_names if not allows_site_mean(box := state.boxes[name])}
+    return {site for site in sites if state.gateway_sites.get(site, 1) > 1}
+
+
+def _get_source_members(job: Job, lease: Lease) -> list[Member]:
+    """Return the members of the job that the lease was granted for, which name its tensors."""
+    if lease.tasks == job.tasks:
+        return job.members
+    own_members = {member.task: member for member in job.members}
+    return [own_members.get(task) or Member(task) for task in lease.tasks]
+
+
+def _add_affinity(current: Round, update: Update, size: int) -> None:
+    matrix = update.affinity
+    if matrix is None or len(matrix) != size or any(len(row) != size for row in matrix):
+        return
+    if not current.affinity_total:
+        current.affinity_total = [[0.0] * size for _ in range(size)]
+    for total_row, row in zip(current.affinity_total, matrix, strict=True):
+        for column, value in enumerate(row):
+            # Bounding each entry bounds the influence of one box.
+            total_row[column] += min(1.0, max(-1.0, value))
+    current.affinity_count += 1
+
+
+def reject_update(context: Context, report: UpdateRejected) -> None:
+    lease = find_lease(context.state, report.lease)
+    if lease is None or lease.decision != "open":
+        return
+    jobs = get_lease_jobs(context.state, lease)
+    # The message may have the update's norm.
+    is_private = any(job.spec.privacy for job in jobs)
+    message = "the update of a private task is invalid" if is_private else report.message
+    count_error(context.state, lease, report.code, message)
+    decide_lease(context, lease, report.code)
+    for job in jobs:
+        if report.code == "invalid":
+            # Only a receipt replaces the box's residual, which alone may exceed the limit.
+            job.invalid_boxes.add(lease.box)
+        if report.excess and not is_private:
+            record_excess(context, job, lease.box, report.excess, report.comparable_leases)
+        else:
+            record_failed_lease(context, job, lease.box)
+
+
+def resolve_update(context: Context, worker_name: str, lease_id: str) -> None:
+    """Abandon an open update and answer the worker, unless a gateway may still deliver it."""
+    state = context.state
+    lease = find_lease(state, lease_id)
+    if lease is not None and lease.decision == "open":
+        holder = lease.upload_worker
+        may_be_held = (
+            not lease.is_interruptible and holder != worker_name and is_gateway_worker(holder)
+        )
+        # Its box cannot train the task meanwhile, so the wait must not cost more than a new lease.
+        wait_seconds = min(GATEWAY_RESTART_SECONDS, lease.deadline - lease.start_time)
+        if may_be_held and holder in state.workers:
+            context.orders[holder].append(CheckHeldUpdate(lease_id))
+        elif not may_be_held or state.time > lease.deadline + wait_seconds:
+            revoke_lease(context, lease)
+    if answer := get_answer(state, lease_id):
+        context.orders[worker_name].append(AnswerBox(answer))

@@ -1,0 +1,174 @@
+"""What a task can expect beside the others, and which setting limits it."""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from lomara.core.jobs.demand import is_waiting_for_members
+from lomara.core.rounds.sealing import MAX_ROUND_FACTOR
+from lomara.leadership.availability import FAILING
+from lomara.leadership.feasibility import SNAPSHOT_TOLERANCE, Obstacle, find_obstacle
+from lomara.protocol.api import Outlook, ShareStatus
+from lomara.protocol.tasks import TaskSpec
+from lomara.scheduling import policy
+from lomara.scheduling.drf import Claim
+from lomara.scheduling.jobs import JobState
+from lomara.scheduling.planner import estimate_entitlements
+from lomara.scheduling.requirements import Requirements
+from lomara.scheduling.scheduler import Scheduler
+from lomara.scheduling.supply import Supply, SupplyTable
+
+# A task's spec, its supply and its entitled slots.
+Demand = tuple[TaskSpec, Supply, float]
+
+
+# A limit is taken to bind when the entitlement is this near to it.
+BINDING_FRACTION = 0.95
+MAX_CONFLICT_COUNT = 5
+
+
+def forecast_outlook(
+    scheduler: Scheduler, spec: TaskSpec, download_bytes: int, upload_bytes: int
+) -> Outlook | None:
+    """Return what a task can expect once it is submitted, or None if no box is online."""
+    requirements = Requirements(spec, (spec.tenant,), (spec.name,), download_bytes, upload_bytes)
+    supply_table = SupplyTable(scheduler.fleet.take_snapshot(tolerance=SNAPSHOT_TOLERANCE))
+    if not (slot_count := float(supply_table.fleet.slot_counts.sum())):
+        return None
+    supply_table.add_job(requirements)
+    state, supply = scheduler.state, supply_table.supplies[requirements]
+    tasks = [
+        task for name, task in state.tasks.items() if task.status == "running" and name != spec.name
+    ]
+    specs = [*(task.spec for task in tasks), spec]
+    jobs = [scheduler.jobs[task.job] for task in tasks]
+    # A task that is not planned yet is taken to be able to use any slot.
+    maximums = [job.supply.slot_count if job.index >= 0 else slot_count for job in jobs]
+    for index, job in enumerate(jobs):
+        # A waiting job has no entitlement, but the task's own family starts with it.
+        if job.is_waiting and job.job.spec.merge_family != spec.merge_family:
+            maximums[index] = 0.0
+    claims = [
+        Claim(index, item.tenant, state.tenant_weights.get(item.tenant, 1.0), item.weight)
+        for index, item in enumerate(specs)
+    ]
+    counts = estimate_entitlements(slot_count, claims, np.array([*maximums, supply.slot_count]))
+    demands = list(
+        zip(specs, [*(job.supply for job in jobs), supply], counts.tolist(), strict=True)
+    )
+    obstacle = find_obstacle(scheduler, requirements, supply_table.fleet)
+    return _create_outlook(demands[-1], demands[:-1], slot_count, obstacle)
+
+
+def get_outlook(
+    scheduler: Scheduler, job: JobState, status: ShareStatus, obstacle: Obstacle | None
+) -> Outlook:
+    """Return the forecast for a running task, or what it has met if it lags."""
+    others = [
+        (other.job.spec, other.supply, other.ledger.entitled_slot_count)
+        for other in (scheduler.fleet.jobs if job.is_synchronous else ())
+        if other.is_pending and other is not job
+    ]
+    # The limits apply to a merged job as a whole, and the task is entitled to its part.
+    demand = (job.job.spec, job.supply, job.ledger.entitled_slot_count)
+    slot_count = float(scheduler.planner.capacity[0])
+    outlook = _create_outlook(demand, others, slot_count, obstacle)
+    outlook.entitled_slot_count = status.entitled_slot_count
+    outlook.fleet_fraction = status.entitled_slot_count / max(slot_count, 1.0)
+    if is_waiting_for_members(job.job) and obstacle is None:
+        outlook.limiting_setting, outlook.expected_share = "merge_size", 0.0
+    elif obstacle is None and _lacks_working_boxes(job, status):
+        outlook.limiting_setting, outlook.expected_share = (
+            _find_failure_setting(scheduler, job),
+            0.0,
+        )
+    elif (
+        status.window_share is not None
+        and job.lag_seconds > policy.FLOOR_LAG_SECONDS
+        and job.can_publish
+        and obstacle is None
+    ):
+        outlook.expected_share = min(status.window_share, 1.0)
+        names = [name for name, _ in job.conflicts.most_common(MAX_CONFLICT_COUNT)]
+        outlook.conflicting_tasks = names or outlook.conflicting_tasks
+        if is_limited_by_failures(status):
+            outlook.limiting_setting = _find_failure_setting(scheduler, job)
+        elif (
+            not outlook.conflicting_tasks
+            and outlook.limiting_setting != "max_leases"
+            and _has_slow_boxes(scheduler, job)
+        ):
+            outlook.limiting_setting = "max_staleness"
+    return outlook
+
+
+def is_limited_by_failures(status: ShareStatus) -> bool:
+    """Whether the task lacks share, and its failing boxes account for half of that or more."""
+    if status.window_share is None or status.window_share >= BINDING_FRACTION:
+        return False
+    failing_count = status.unavailable_box_counts.get(FAILING.code, 0)
+    return 2 * failing_count > (1 - status.window_share) * status.eligible_box_count
+
+
+def _lacks_working_boxes(job: JobState, status: ShareStatus) -> bool:
+    """Whether a round needs a box whose last lease failed."""
+    failing_count = status.unavailable_box_counts.get(FAILING.code, 0)
+    working_count = status.eligible_box_count - failing_count
+    return failing_count > 0 and job.has_rounds and working_count < job.job.spec.min_updates
+
+
+def _find_failure_setting(scheduler: Scheduler, job: JobState) -> str:
+    """Return the setting behind the job's last failure. Only a missed deadline has one."""
+    errors = scheduler.state.tasks[job.job.tasks[0]].last_errors
+    error_types = [name for name in errors if name != "revoked"]
+    last_type = max(error_types, key=lambda name: errors[name].time, default="")
+    return "max_staleness" if last_type == "expired" else ""
+
+
+def _has_slow_boxes(scheduler: Scheduler, job: JobState) -> bool:
+    """Whether a lease that starts at the end of a round can be too late on some box."""
+    rates, durations = job.requirements.compute_lease_rates(scheduler.planner.supply_table.fleet)
+    slowdown = scheduler.fleet.take_census(scheduler.state.time).max_slowdown
+    spec = job.job.spec
+    seconds = durations[rates > 0].max(initial=0.0) - spec.train_seconds + job.train_seconds
+    return bool(seconds * slowdown > spec.max_staleness * spec.round_seconds)
+
+
+def _get_duty(spec: TaskSpec, supply: Supply, slot_count: float) -> float:
+    """Return the fraction of the time for which a slot can run a task that is owed `slot_count`."""
+    if spec.max_staleness:
+        return 1.0
+    # A round can be delayed until the task has used all of its boxes.
+    seconds = supply.box_count * supply.slots_per_lease * supply.lease_seconds / (slot_count + 1e-9)
+    factor = min(max(seconds / spec.round_seconds, 1.0), MAX_ROUND_FACTOR)
+    if not spec.max_leases:  # Delayed rounds also differ in phase, so they fill each other's gaps.
+        factor *= factor
+    fraction = supply.lease_seconds / spec.round_seconds  # No lease starts this close to a seal.
+    return max(min(fraction, 1.0), 1 - fraction / factor / 2)
+
+
+def _create_outlook(
+    demand: Demand, others: Sequence[Demand], slot_count: float, obstacle: Obstacle | None
+) -> Outlook:
+    """Forecast by declared values alone. `slot_count` is the online fleet's."""
+    spec, supply, entitled = demand
+    setting, share, conflicts = "weight", 1.0, []
+    limit = (spec.max_leases or np.inf) * supply.slots_per_lease
+    if entitled >= BINDING_FRACTION * min(supply.slot_count, limit):
+        setting = "dataset" if supply.lease_seconds >= spec.round_seconds else "round_seconds"
+        setting = "max_leases" if entitled >= BINDING_FRACTION * limit else setting
+    duty = _get_duty(spec, supply, entitled)
+    if duty < 1 and entitled > 0:
+        # Synchronous rounds leave the same idle time in all slots that no other task fills.
+        peaks = {
+            s.name: count / _get_duty(s, item, count)
+            for s, item, count in others
+            if _get_duty(s, item, count) < 1
+        }
+        shared = slot_count / (entitled / duty + sum(peaks.values()))
+        share = min(1.0, shared, limit * duty / entitled)
+        setting = "max_staleness" if shared < 1 else "max_leases" if share < 1 else setting
+        conflicts = sorted(peaks) if shared < 1 else []
+    if obstacle is not None:
+        setting, share = obstacle.setting, 0.0
+    return Outlook(entitled, entitled / max(slot_count, 1.0), share, setting, conflicts)
