@@ -187,10 +187,13 @@ class ClusterConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
                 f"Expected at least copy_count={self.copy_count} nodes with the role "
                 f"'aggregator', got {len(self.aggregators)}"
             )
-        for node in self.nodes if self.insecure else ():
-            for host in (node.host, node.peer_host or node.host):
-                if not is_loopback(host):
-                    raise ValueError(f"Expected loopback hosts with insecure=true, got {host!r}")
+        if self.insecure:
+            for node in self.nodes:
+                for host in (node.host, node.peer_host or node.host):
+                    if not is_loopback(host):
+                        raise ValueError(
+                            f"Expected loopback hosts with insecure=true, got {host!r}"
+                        )
         if problem := _describe_zone_problem(self.node_zones, names):
             raise ValueError(f"Expected {problem}")
 

@@ -70,18 +70,19 @@ class UnansweredUpdates:
 
         A box has one lease of a job at a time, so the cluster has already decided them.
         """
-        for lease_id, update in list(self._updates.items()) if grant.encoding != "native" else ():
-            if update.lease is None:
-                continue
-            if any(member not in update.lease.grant.members for member in grant.members):
-                continue  # Neither the same job, nor one that was split into it.
-            if update.lease.grant.base_versions >= grant.base_versions:
-                continue  # Only a rejected update's base version is leased again.
-            while not update.removed.is_set():
-                with contextlib.suppress(TimeoutError):
-                    async with asyncio.timeout(_RESOLVE_INTERVAL_SECONDS):
-                        await self._request_answer(lease_id)
-                        await update.removed.wait()
+        if grant.encoding != "native":
+            for lease_id, update in list(self._updates.items()):
+                if update.lease is None:
+                    continue
+                if any(member not in update.lease.grant.members for member in grant.members):
+                    continue  # Neither the same job, nor one that was split into it.
+                if update.lease.grant.base_versions >= grant.base_versions:
+                    continue  # Only a rejected update's base version is leased again.
+                while not update.removed.is_set():
+                    with contextlib.suppress(TimeoutError):
+                        async with asyncio.timeout(_RESOLVE_INTERVAL_SECONDS):
+                            await self._request_answer(lease_id)
+                            await update.removed.wait()
 
     def handle_answer(self, answer: Receipt | Rejection) -> None:
         if update := self._remove_update(answer.lease):

@@ -224,10 +224,10 @@ class RoundAggregator:
         model, manifest, *states = await asyncio.gather(
             *(self._store(output, inputs.job) for output in outputs)
         )
-        member_models = [
-            await self._store_member_model(next_model, member, inputs)
-            for member in (inputs.members if len(inputs.members) > 1 else ())
-        ]
+        member_models = []
+        if len(inputs.members) > 1:
+            for member in inputs.members:
+                member_models.append(await self._store_member_model(next_model, member, inputs))
         other_manifests = [await self._store(item, inputs.job) for item in order.other_manifests]
         phase_times.append(time.monotonic())
         if phase_times[-1] - phase_times[0] > SLOW_AGGREGATION_SECONDS:

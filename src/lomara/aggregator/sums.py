@@ -228,8 +228,9 @@ class SumWriter:
             is_expected = isinstance(error, LomaraError)
             logger.warning("cannot store a sum: %s", error, exc_info=not is_expected)
             self._committer.record_failure(batch, time.monotonic())
-            for lease_id in error.lease_ids if isinstance(error, UnusableUpdatesError) else ():
-                self.withdraw_update(lease_id)
+            if isinstance(error, UnusableUpdatesError):
+                for lease_id in error.lease_ids:
+                    self.withdraw_update(lease_id)
             now = context.link.get_cluster_time()
             for update in batch.updates:
                 member = self._members.get(update.lease)

@@ -59,17 +59,18 @@ def reissue_certificates(
 
     cluster = ClusterDirectory(directory)
     latest = asyncio.run(reissue.find_latest_cluster(cluster))
-    for path in [] if paths else reissue.list_revoked_paths(cluster, latest):
-        print_warning(
-            f"{path} is not reissued, because its node has had a new key since, or was removed. "
-            "Pass the identity.crt from that node's machine as an argument."
-        )
-    for node in [] if paths else latest.nodes:
-        if not cluster.get_node_directory(node.name).exists():
+    if not paths:
+        for path in reissue.list_revoked_paths(cluster, latest):
             print_warning(
-                f"the certificate of {node.name} is not reissued, because {directory} lacks that "
-                "node. Pass the identity.crt from its machine as an argument."
+                f"{path} is not reissued, because its node has had a new key since, or was "
+                "removed. Pass the identity.crt from that node's machine as an argument."
             )
+        for node in latest.nodes:
+            if not cluster.get_node_directory(node.name).exists():
+                print_warning(
+                    f"the certificate of {node.name} is not reissued, because {directory} lacks "
+                    "that node. Pass the identity.crt from its machine as an argument."
+                )
     paths = reissue.reissue_certificates(cluster, paths or [], latest)
     asyncio.run(reissue.report_node_serials(cluster, paths))
     _print_certificates(paths, as_json)

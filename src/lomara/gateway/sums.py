@@ -315,7 +315,10 @@ class GatewaySumWriter(SumWriter):
         remaining = self.groups.fixed.keys() & members
         if not remaining:
             await self._threads.run(self._delete_group, members)
-        for other_id in remaining if not is_acknowledged else ():
-            if self.withdraw_update(other_id):
-                message = "its sum lost a member, and min_sum_size forbids sending another"
-                self._context.link.send_report(link.UpdateRejected(other_id, "conflict", message))
+        if not is_acknowledged:
+            for other_id in remaining:
+                if self.withdraw_update(other_id):
+                    message = "its sum lost a member, and min_sum_size forbids sending another"
+                    self._context.link.send_report(
+                        link.UpdateRejected(other_id, "conflict", message)
+                    )

@@ -33,8 +33,9 @@ class HealthMonitor:
             self.unsaved_list_nodes.add(worker.node)
         else:
             self.unsaved_list_nodes.discard(worker.node)
-        for size in health.overdue_sum_sizes if health and not worker.site else ():
-            self._overdue_nodes[size].add(worker.node)
+        if health and not worker.site:
+            for size in health.overdue_sum_sizes:
+                self._overdue_nodes[size].add(worker.node)
         state, blob_time = self._state, health.oldest_blob_time if health else None
         if blob_time is None or worker.site:
             return
@@ -47,12 +48,15 @@ class HealthMonitor:
 
     def record_reports(self, reports: list[Report]) -> None:
         """A node that gets no sums cannot show that it has recovered, so any healthy node does."""
-        for report in reports if self._overdue_nodes else ():
-            if isinstance(report, SumStored) and report.blob.size in self._overdue_nodes:
-                workers = self._state.list_node_workers()
-                nodes = {x.node for x in workers if x.name in self._unhealthy_workers}
-                if nodes.isdisjoint(report.blob.nodes[:1]):  # The first node has sent the copies.
-                    del self._overdue_nodes[report.blob.size]
+        if self._overdue_nodes:
+            for report in reports:
+                if isinstance(report, SumStored) and report.blob.size in self._overdue_nodes:
+                    workers = self._state.list_node_workers()
+                    nodes = {x.node for x in workers if x.name in self._unhealthy_workers}
+                    if nodes.isdisjoint(
+                        report.blob.nodes[:1]
+                    ):  # The first node has sent the copies.
+                        del self._overdue_nodes[report.blob.size]
 
     def get_max_blob_horizon(self) -> float | None:
         now = self._state.time

@@ -62,8 +62,7 @@ class WorkerPools:
             if name := router.choose_worker(job, uplink_mbps, None, is_training):
                 return name
         # The centre is sized for sums, so a busy site queues its own transfers while it has spool.
-        names = [x for x in (router.pool if router else ()) if self._ledger.has_spool(x, size)]
-        if names:
+        if router and (names := [x for x in router.pool if self._ledger.has_spool(x, size)]):
             return min(names, key=self._ledger.get_load)
         if is_required:
             return box.worker  # Its full gateway must not hold back the job at every other site.

@@ -88,11 +88,12 @@ class Dispatcher:
         for job in self.last_start_jobs:
             if is_last_start(box, job, now):
                 packing = add_last_start(box, job, empty, packing, held, now)
-        for job, time in self._list_awaited_jobs(box, now) if offers else ():
-            is_lagging = job.projected_lag > policy.LAG_SCALE_SECONDS
-            is_needed = is_lagging or not box.capacity.max_suspended_leases
-            if is_needed and all(work in packing.works for work in held):
-                packing = keep_slot_idle(box, job, abs(time - now), empty, packing, now)
+        if offers:
+            for job, time in self._list_awaited_jobs(box, now):
+                is_lagging = job.projected_lag > policy.LAG_SCALE_SECONDS
+                is_needed = is_lagging or not box.capacity.max_suspended_leases
+                if is_needed and all(work in packing.works for work in held):
+                    packing = keep_slot_idle(box, job, abs(time - now), empty, packing, now)
         works, uplink_mbps = packing.works, empty.uplink_mbps / _SLACK
         slices = divide_uplink(works, uplink_mbps)
         may_start = offers or (self.last_start_jobs and box.group.lease_count)
@@ -216,10 +217,11 @@ def _pack_held_leases(
         for work in running:
             work.least_uplink = work.held.uplink_mbps if work.held else 0.0
         packing = empty.fill(running)
-    for work in sorted(suspended, key=attrgetter("deadline")) if suspended else ():
-        if not packing.add(work):
-            work.value /= math.sqrt(policy.RUNNING_FACTOR)
-            waiting.append(work)
+    if suspended:
+        for work in sorted(suspended, key=attrgetter("deadline")):
+            if not packing.add(work):
+                work.value /= math.sqrt(policy.RUNNING_FACTOR)
+                waiting.append(work)
     return packing, running + suspended, waiting
 
 

@@ -82,8 +82,9 @@ class Displacement(Struct):
                 return packing, []
             if is_short and (revoked := self._select_revocations(challenger, packing)):
                 return packing, revoked
-        for work in default.works if options else ():
-            options[0][0].job.conflicts.update(work.job.job.tasks)
+        if options:
+            for work in default.works:
+                options[0][0].job.conflicts.update(work.job.job.tasks)
         return self._backfill(next((w for w in challengers if w.held), challengers[0])), []
 
     def _can_run(

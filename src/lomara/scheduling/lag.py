@@ -243,9 +243,10 @@ def update_peer_waits(jobs: Sequence[JobState], now: float) -> None:
         if is_extended and job.is_pending and job.runs_in_waves and not job.is_contended:
             groups[job.job.spec.round_seconds].append(job)
     for group in groups.values():
-        for job in group if len(group) > 1 else ():
-            if job.was_delayed:
-                job.peer_wait_seconds = abs(group[job is group[0]].version_time - now)
+        if len(group) > 1:
+            for job in group:
+                if job.was_delayed:
+                    job.peer_wait_seconds = abs(group[job is group[0]].version_time - now)
 
 
 def _compute_overtime(job: JobState) -> float:

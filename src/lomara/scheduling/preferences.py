@@ -54,8 +54,9 @@ class Preferences:
     def get_factors(self, box: BoxState, others: Sequence[Work]) -> Row:
         """Return a factor on each job's priority beside `others`, and the jobs' mean part."""
         uplink_mbps, part = box.capacity.uplink_mbps, 0.0
-        for work in () if box.capacity.borrows_uplink else others:
-            part += work.part / len(others)
+        if not box.capacity.borrows_uplink:
+            for work in others:
+                part += work.part / len(others)
         octave = math.log2(uplink_mbps / box.group.lease_count)
         partner = round(math.log2(part) * UPLINK_CLASSES_PER_OCTAVE) if part else None
         key = (round(octave * UPLINK_CLASSES_PER_OCTAVE), partner)

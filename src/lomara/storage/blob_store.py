@@ -50,9 +50,12 @@ class BlobStore:
         self.directory = directory
         self._durable = durable
         directory.mkdir(parents=True, exist_ok=True)
-        for ancestor in (directory.parent, directory.parent.parent) if durable else ():
-            with contextlib.suppress(PermissionError):  # Only a readable directory can be synced.
-                sync_directory(ancestor)
+        if durable:
+            for ancestor in (directory.parent, directory.parent.parent):
+                with contextlib.suppress(
+                    PermissionError
+                ):  # Only a readable directory can be synced.
+                    sync_directory(ancestor)
 
     def get_path(self, blob_id: str) -> Path:
         if not _BLOB_ID.fullmatch(blob_id):

@@ -50,9 +50,10 @@ def _check_reductions(run: Run) -> Iterator[str]:
             changes.append((name, session))
         declaration_indexes[name] = session.declaration_index
     leases: dict[str, list[LeaseRecord]] = {name: [] for name, _ in changes}
-    for lease in run.leases.values() if changes else ():
-        if lease.start.box in leases and lease.outcome not in (None, "vanished"):
-            leases[lease.start.box].append(lease)
+    if changes:
+        for lease in run.leases.values():
+            if lease.start.box in leases and lease.outcome not in (None, "vanished"):
+                leases[lease.start.box].append(lease)
     grace_seconds = ClusterClock(run.end.time_scale).to_cluster_seconds(IN_FLIGHT_SECONDS)
     for name, session in changes:
         if (time := session.start_time + grace_seconds) >= session.end_time:

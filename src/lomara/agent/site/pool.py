@@ -203,9 +203,10 @@ class TrainerPool:
             and process.start_time > now - _FIRST_USE_SECONDS
         ]
         candidates = [process for process in self._idle if process not in unused]
-        for process in self._list_counted_checks() if is_for_lease else ():
-            if self._count_processes() - len(candidates) >= self._max_process_count:
-                self._exempt_check(process)
+        if is_for_lease:
+            for process in self._list_counted_checks():
+                if self._count_processes() - len(candidates) >= self._max_process_count:
+                    self._exempt_check(process)
         candidates += [x for x in self._list_counted_checks() if self._checking[x] < now]
         if is_for_lease:
             candidates += sorted(unused, key=lambda process: -process.start_time)

@@ -195,13 +195,14 @@ class TrainerProcess:
         cpu_seconds, memory_bytes = 0.0, 0
         # Parents come first, so a child that is reaped meanwhile is not counted twice.
         descendant_ids = [entry.process_id for entry in list_descendants(self._process.pid)]
-        for process_id in (self._process.pid, *descendant_ids) if self.is_alive else ():
-            with contextlib.suppress(psutil.Error):
-                process = psutil.Process(process_id)
-                times, memory = process.cpu_times(), process.memory_info()
-                cpu_seconds += times.user + times.system
-                cpu_seconds += times.children_user + times.children_system
-                memory_bytes += memory.rss - memory.shared
+        if self.is_alive:
+            for process_id in (self._process.pid, *descendant_ids):
+                with contextlib.suppress(psutil.Error):
+                    process = psutil.Process(process_id)
+                    times, memory = process.cpu_times(), process.memory_info()
+                    cpu_seconds += times.user + times.system
+                    cpu_seconds += times.children_user + times.children_system
+                    memory_bytes += memory.rss - memory.shared
         return ResourceUsage(cpu_seconds, memory_bytes)
 
     def set_cpus(self, cpus: list[int]) -> None:

@@ -185,8 +185,9 @@ def _inherit_trunk(context: Context, parent: Job, child: Job, replaced_tasks: se
     is_training = any(lease.train for lease in get_job_leases(state, child))
     is_started = parent.trunk_id or parent.sealed_round or parent.open_round.entries or is_training
     has_trunk = source.number > 0 or trunk_id == state.tasks[child.tasks[0]].versions[-1].model_id
-    for name in child.tasks if is_started else ():
-        state.tasks[name].has_replaced_trunk = name in replaced_tasks
+    if is_started:
+        for name in child.tasks:
+            state.tasks[name].has_replaced_trunk = name in replaced_tasks
     if is_started and not has_trunk:
         retain_blob(state, trunk_id)
         release_blob(context, child.model_id)

@@ -50,8 +50,9 @@ def refuse_empty_updates(
             )
     if refused and state.gateway_sites.get(state.boxes[leases[0].box].site, 1) > 1:
         refused = list(leases)  # min_sum_size forbids a second sum of the others.
-    for job in jobs if refused else ():
-        _exclude_boxes(job, refused, scarce_members)
+    if refused:
+        for job in jobs:
+            _exclude_boxes(job, refused, scarce_members)
     for lease in refused:
         decide_lease(context, lease, "lease_ended")
     return refused

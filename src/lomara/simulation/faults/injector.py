@@ -80,9 +80,10 @@ class FaultInjector:
             for event in events:
                 if event.is_node_fault:
                     tasks.create_task(self._run_event(event, (), clock, record))
-            for event, sites in gateway_faults if self.gateways else ():
-                nodes = tuple(map(get_gateway_node, sites))
-                tasks.create_task(self._run_event(event, nodes, clock, record))
+            if self.gateways:
+                for event, sites in gateway_faults:
+                    nodes = tuple(map(get_gateway_node, sites))
+                    tasks.create_task(self._run_event(event, nodes, clock, record))
 
     def get_groups(self, name: str) -> ProcessGroups:
         """Return what runs the node or gateway."""
