@@ -350,7 +350,6 @@ def test_error_for_a_discarded_version_names_the_recovery(scenario):
         get_retained_version(scenario.state.tasks["task"], 1)
 
 
-@pytest.mark.xfail(strict=True, reason="a recovery keeps the lost versions before its model")
 def test_recovered_task_references_no_lost_blob(scenario):
     """While it does, every backup is incomplete."""
     scenario.submit()
@@ -360,5 +359,63 @@ def test_recovered_task_references_no_lost_blob(scenario):
     lose_blobs(scenario, *blob_ids)
 
     recover_task(scenario)
+
+    assert scenario.state.blobs.keys().isdisjoint(blob_ids)
+
+
+def test_lost_history_of_a_running_task_is_discarded_without_its_updates(scenario):
+    scenario.submit()
+    for _ in range(3):
+        publish_with_optimizer_state(scenario)
+    scenario.apply(commands.PinVersion("task", 1, True))
+    task, job = scenario.state.tasks["task"], scenario.get_job()
+    leases, round_id = upload_updates(scenario, "a"), job.open_round.id
+    blob_ids = [get_model_id(scenario, 1), task.versions[2].manifest_id]
+    lose_blobs(scenario, *blob_ids)
+
+    assert recover_task(scenario) == []
+
+    assert scenario.state.blobs.keys().isdisjoint(blob_ids)
+    assert [version.number for version in task.versions if version.model_id] == [0, 2, 3]
+    assert (task.versions[1].is_pinned, job.open_round.id) == (False, round_id)
+    with pytest.raises(LomaraError, match="a recovery found no copy"):
+        get_retained_version(task, 1)
+    assert scenario.publish() == leases
+
+
+def test_lost_best_version_before_the_latest_yields_to_the_next_best(scenario):
+    scenario.submit(evaluation_box_count=3, best_metric="loss")
+    for loss in (1.0, 2.0, 3.0):
+        publish_with_optimizer_state(scenario)
+        for box in "abc":
+            run_evaluation_lease(scenario, box, loss)
+    scenario.advance(10)
+    lose_blobs(scenario, get_model_id(scenario, 1))
+
+    recover_task(scenario)
+
+    assert find_best_version(scenario.state.tasks["task"]).number == 2
+
+
+def test_finished_task_references_no_lost_optimizer_state_after_a_recovery(scenario):
+    scenario.submit(max_versions=1)
+    publish_with_optimizer_state(scenario)
+    blob_id = scenario.get_job().optimizer_state_id
+    lose_blobs(scenario, blob_id)
+
+    [group] = recover_task(scenario)
+
+    assert group.resets_optimizer
+    assert blob_id not in scenario.state.blobs
+    assert scenario.state.tasks["task"].status == "finished"
+
+
+def test_recovery_of_a_merged_job_discards_the_lost_versions_of_every_member(scenario):
+    job = submit_family(scenario)
+    publish_with_optimizer_state(scenario, "x")
+    blob_ids = [job.optimizer_state_id, *(get_model_id(scenario, 0, name) for name in "xyz")]
+    lose_blobs(scenario, *blob_ids)
+
+    recover_task(scenario, "x")
 
     assert scenario.state.blobs.keys().isdisjoint(blob_ids)

@@ -59,6 +59,33 @@ def wait_for_final_mean(client, task):
     return float(client.pull_model(task).to_numpy()["weight"].mean())
 
 
+def test_backup_is_complete_once_a_recovery_discards_a_lost_pinned_version(
+    cluster, client, tmp_path
+):
+    client.submit_task(create_spec("history", max_versions=1), ZERO_MODEL)
+    wait_for_final_mean(client, "history")
+    client.pin_version("history", 1)
+    lost_ids = {path.name for path in list_blob_paths(cluster)}
+    client.update_task("history", {"max_versions": 2})
+    wait_for_final_mean(client, "history")
+    profile = ("--profile", cluster.directory.operator_directory)
+    for path in list_blob_paths(cluster):
+        if path.name in lost_ids:
+            path.unlink()
+    request_inventories(client)
+    wait_until(lambda: "unreadable blobs: history." in run_lomara("status", *profile).stdout, 90)
+    wait_until(lambda: client.preview_recovery("history").losses[0].lost_earlier_versions == [0, 1])
+
+    preview = run_lomara("task", "recover", "history", *profile)
+    assert (preview.returncode, "version 1 of history is pinned" in preview.stderr) == (1, True)
+    client.recover_task("history", accept_data_loss=True)
+
+    assert run_lomara("backup", tmp_path / "backup", *profile).returncode == 0
+    assert client.pull_model("history").to_numpy()["weight"].mean() == 4
+    wait_until(lambda: "recover" not in run_lomara("status", *profile).stdout)
+    client.delete_task("history")
+
+
 def test_task_resumes_when_its_sums_return_and_trains_again_once_they_are_lost(cluster, client):
     client.submit_task(create_spec("sums", min_updates=4, target_updates=4), ZERO_MODEL)
     model_paths = {x for x in list_blob_paths(cluster) if bytes(400) in x.read_bytes()}

@@ -31,7 +31,7 @@ def recover_task(
     if as_json:
         print_json(recovery)
     elif not recovery.losses:
-        print(f"Everything that {task} needs is readable, so nothing was changed.")
+        print(f"Everything that {task} needs or retains is readable, so nothing was changed.")
     else:
         print(f"Recovered {task}." if accept_data_loss else "A recovery would have this result:")
         for loss in recovery.losses:
@@ -57,6 +57,8 @@ def _describe_loss(loss: TaskLoss) -> dict[str, object]:
         "task": loss.task,
         "continues from": source,
         "lost versions": versions,
+        "lost earlier versions": " ".join(map(str, loss.lost_earlier_versions)) or "none",
+        "lost manifests": " ".join(map(str, loss.lost_manifests)) or "none",
         "lost updates": leases if loss.lost_leases else "none",
         "kept updates": loss.kept_update_count,
         "optimizer state": "restarts at zero" if loss.is_optimizer_state_lost else "unchanged",

@@ -295,6 +295,7 @@ class Version(Struct):
     reserved_means: list[ReservedMean] = []  # Deleted with the model.
     is_pinned: bool = False
     restored_from: int | None = None  # The version whose model a recovery published again.
+    is_model_lost: bool = False  # A recovery deleted it, and continued from a later version.
     publish_wall_time: float | None = None
     site_evaluations: dict[str, SiteMeans] = {}  # Deleted with the model.
     results: dict[str, BoxResult] = {}  # By box. Deleted with the model, or earlier: ranking.py.

@@ -93,8 +93,9 @@ def create_backup(client: Client, output_directory: Path) -> ClusterState:
             "unavailable",
             f"the backup in {output_directory} is incomplete: it has everything except "
             f"{describe_blobs(state, errors)}. Start the nodes that hold them and repeat the "
-            "backup. If they are lost, keep the earlier backups; deleting those tasks and "
-            f"bundles makes later ones complete. The first error: {next(iter(errors.values()))}",
+            "backup. If they are lost, keep the earlier backups. Later ones are complete once you "
+            "run `lomara task recover` for those tasks and push those bundles again, or delete "
+            f"them. The first error: {next(iter(errors.values()))}",
         )
     return state
 

@@ -18,6 +18,8 @@ class TaskLoss(Struct):
     lost_leases: list[str]  # The acknowledged updates that enter no version.
     kept_update_count: int  # The acknowledged updates that enter the next version.
     is_optimizer_state_lost: bool  # It restarts at zero.
+    lost_earlier_versions: list[int] = []  # Those before model_version. They cannot be pulled.
+    lost_manifests: list[int] = []  # The versions that keep only their model.
 
 
 class TaskRecovery(Struct):

@@ -21,6 +21,7 @@ from lomara.core.rounds.publication import append_version
 from lomara.core.rounds.sealing import advance_round, create_round
 from lomara.core.state import ClusterState, Job, ManifestEntry, Round, Sum, Task, Version
 from lomara.core.tasks.changes import apply_due_changes
+from lomara.core.tasks.lost_history import LostHistory, discard_lost_history, find_lost_history
 from lomara.core.tasks.retention import get_version, list_versions, release_version
 from lomara.core.updates.empty import readmit_refused_boxes
 from lomara.protocol.errors import LomaraError
@@ -79,7 +80,7 @@ def plan_recovery(state: ClusterState, task: Task) -> list[GroupRecovery]:
     Raises `conflict` if the task cannot continue.
     """
     job, name = state.jobs[task.job], task.spec.name
-    if not set(find_unreadable_inputs(state, job).values()) - {"bundle"}:
+    if not _has_lost_job_state(state, job):
         return []
     number, latest = find_model_version(state, task), get_latest_version(state, job)
     if number is None:
@@ -98,6 +99,36 @@ def plan_recovery(state: ClusterState, task: Task) -> list[GroupRecovery]:
             f"Version {number} can be pulled; {remedy}",
         )
     return [_plan_group(state, job, group) for group in _group_members(state, job)]
+
+
+def _has_lost_job_state(state: ClusterState, job: Job) -> bool:
+    """A finished job needs no optimizer state or sum, but a backup does."""
+    return (
+        bool(set(find_unreadable_inputs(state, job).values()) - {"bundle"})
+        or job.optimizer_state_id in state.unreadable_blob_ids
+        or any(_is_part_lost(state, part) for part in _list_parts(job))
+    )
+
+
+def find_lost_histories(state: ClusterState, task: Task) -> dict[str, LostHistory]:
+    """Return, by task name, the earlier versions and the manifests that a recovery discards.
+
+    It covers the other members only if it changes their job too.
+    """
+    job, histories = state.jobs[task.job], {}
+    for name in job.tasks if _has_lost_job_state(state, job) else [task.spec.name]:
+        number = find_model_version(state, state.tasks[name])
+        if number is not None:
+            history = find_lost_history(state, state.tasks[name], number)
+            if not history.is_empty:
+                histories[name] = history
+    return histories
+
+
+def needs_recovery(state: ClusterState, task: Task) -> bool:
+    """Whether the task references an unreadable blob that only a recovery discards."""
+    is_job_affected = _has_lost_job_state(state, state.jobs[task.job])
+    return is_job_affected or bool(find_lost_histories(state, task))
 
 
 def _group_members(state: ClusterState, job: Job) -> list[list[str]]:
@@ -161,12 +192,24 @@ def _is_part_lost(state: ClusterState, part: _RoundPart) -> bool:
 def recover_task(context: Context, task: Task) -> None:
     state = context.state
     groups, job = plan_recovery(state, task), state.jobs[task.job]
+    histories = find_lost_histories(state, task)
+    for name, history in histories.items():
+        discard_lost_history(context, state.tasks[name], history)
+    if histories and not groups:
+        _revoke_blocked_evaluations(context, job)
+        refresh_evaluations(context, job)
     if len(groups) > 1:
         partition = [group.tasks for group in groups]
         record_split(state, job, partition, "a recovery found no common latest model")
         split_job(context, job, partition)
     for group in groups:
         _recover_group(context, state.jobs[state.tasks[group.tasks[0]].job], group)
+
+
+def _revoke_blocked_evaluations(context: Context, job: Job) -> None:
+    for lease in get_job_leases(context.state, job):
+        if not lease.train and not _is_readable(context.state, lease.model_id):
+            revoke_lease(context, lease)
 
 
 def _recover_group(context: Context, job: Job, group: GroupRecovery) -> None:

@@ -44,6 +44,8 @@ def get_retained_version(task: Task, number: int) -> Version:
 
 
 def _describe_deletion(task: Task, number: int) -> str:
+    if get_version(task, number).is_model_lost:
+        return "a recovery found no copy of it"
     for version in task.versions:
         if version.restored_from is not None and version.restored_from < number < version.number:
             return f"a recovery continued from version {version.restored_from}"

@@ -72,7 +72,12 @@ def _locate_version_blob(call: Call, *, is_manifest: bool) -> BlobLocation:
         blob = Blob("", compute_digest(content), len(content), [])
         return BlobLocation(blob, [], version.number, content)
     blob_id = version.manifest_id if is_manifest else version.model_id
-    assert blob_id is not None
+    if blob_id is None:
+        raise LomaraError(
+            "not_found",
+            f"the manifest of version {version.number} of task {task.spec.name!r} was deleted: "
+            "a recovery found no copy of it",
+        )
     return locate_blob(call, get_blob(call.state, blob_id), version.number)
 
 

@@ -16,6 +16,7 @@ from lomara.coordinator.zones import summarize_zones
 from lomara.core.commands import SetDraining
 from lomara.core.leases.lifecycle import count_running_leases
 from lomara.core.state import ClusterState, Worker
+from lomara.core.tasks.recovery import needs_recovery
 from lomara.leadership.controller import Controller
 from lomara.leadership.credits import UNLIMITED_CREDITS, Account
 from lomara.leadership.repair import estimate_redundancy
@@ -151,8 +152,8 @@ def _list_storage_advice(
     if lost_count:
         advice.append(
             f"{lost_count} blobs have no known copy that a live node can read. Start each node "
-            "whose disk may hold one with `lomara node`. If none does, continue each task that "
-            "`lomara task list` shows as stalled with `lomara task recover`."
+            "whose disk may hold one with `lomara node`. If none does, run "
+            "`lomara task recover` for each task that references one."
         )
     return advice
 
@@ -161,6 +162,10 @@ def get_status(call: Call) -> api.ClusterStatus:
     status = summarize_cluster(call.controller, call.node, is_leader=True)
     if get_role(call.envelope.identity) in ("operator", "member"):
         status.advice += call.controller.inventories.describe_unlogged_versions(call.list_tasks())
+        if call.state.unreadable_blob_ids:
+            names = [x.spec.name for x in call.list_tasks() if needs_recovery(call.state, x)]
+            if names:
+                status.advice.append(f"These tasks reference unreadable blobs: {', '.join(names)}.")
     return status
 
 

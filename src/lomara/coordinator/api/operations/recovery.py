@@ -4,9 +4,16 @@ from lomara.coordinator.api.access import can_access_tenant
 from lomara.coordinator.api.calls import Action, Call, Change, Query
 from lomara.core.commands import RecoverTask
 from lomara.core.jobs.demand import get_latest_version
-from lomara.core.jobs.inputs import find_unreadable_inputs
+from lomara.core.jobs.inputs import find_unreadable_inputs, list_pending_rounds
 from lomara.core.state import ClusterState, Job, Task
-from lomara.core.tasks.recovery import GroupRecovery, find_model_version, plan_recovery
+from lomara.core.tasks.lost_history import LostHistory
+from lomara.core.tasks.recovery import (
+    GroupRecovery,
+    find_lost_histories,
+    find_model_version,
+    plan_recovery,
+)
+from lomara.core.tasks.retention import find_best_version
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.recovery_api import RecoveryRequest, TaskLoss, TaskRecovery
 
@@ -57,6 +64,19 @@ def _list_losses(group: GroupRecovery, latest: int) -> list[TaskLoss]:
     ]
 
 
+def _add_lost_history(loss: TaskLoss, task: Task, history: LostHistory) -> list[str]:
+    """Add `history` to `loss`, and return a warning for each pinned or best version in it."""
+    loss.lost_earlier_versions = [version.number for version in history.models]
+    loss.lost_manifests = [version.number for version in history.manifests]
+    best = find_best_version(task)
+    return [
+        f"lost version {version.number} of {loss.task} is "
+        f"{'its best version' if version is best else 'pinned'}"
+        for version in history.models
+        if version is best or version.is_pinned
+    ]
+
+
 def _describe_limit(task: Task, job: Job, restored_version: int) -> str:
     """Return a warning if the restored version counts against a limit of the task."""
     name = task.spec.name
@@ -91,11 +111,19 @@ def preview_recovery(call: Call) -> TaskRecovery:
             "discard too. Ask an operator, or pause the task first, which splits it off",
         )
     losses = [loss for group in groups for loss in _list_losses(group, latest)]
+    histories = find_lost_histories(state, task)
+    if histories and not groups:
+        pending_count = sum(len(pending.entries) for pending in list_pending_rounds(job))
+        unchanged = GroupRecovery([name], latest, False, [], pending_count, False)
+        losses = _list_losses(unchanged, latest)
     warnings = [
         _describe_limit(state.tasks[loss.task], job, loss.restored_version)
         for loss in losses
         if loss.restored_version is not None
     ]
+    for loss in losses:
+        if loss.task in histories:
+            warnings += _add_lost_history(loss, state.tasks[loss.task], histories[loss.task])
     if len(groups) > 1:
         partition = " | ".join(",".join(group.tasks) for group in groups)
         warnings.append(f"the merged tasks have no common latest model, and split: {partition}")
@@ -106,7 +134,7 @@ def preview_recovery(call: Call) -> TaskRecovery:
     ]
     if "bundle" in find_unreadable_inputs(state, job).values():
         message = f"no live node can read bundle {job.spec.bundle}; {_BUNDLE_REMEDY}"
-        if not groups:
+        if not losses:
             raise LomaraError("conflict", message)
         warnings.append(message)
     return TaskRecovery(name, losses, [warning for warning in warnings if warning])
@@ -126,7 +154,9 @@ def recover_task(call: Call) -> Change:
     detail = "; ".join(
         f"task={loss.task} model_version={loss.model_version} "
         f"lost_version_count={len(loss.lost_versions)} lost_update_count={len(loss.lost_leases)} "
-        f"is_optimizer_state_lost={loss.is_optimizer_state_lost}"
+        f"is_optimizer_state_lost={loss.is_optimizer_state_lost} "
+        f"lost_earlier_version_count={len(loss.lost_earlier_versions)} "
+        f"lost_manifest_count={len(loss.lost_manifests)}"
         for loss in recovery.losses
     )
     return Change([RecoverTask(name)], name, detail, recovery, is_response_stored=True)
