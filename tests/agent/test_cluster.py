@@ -3,21 +3,18 @@
 import contextlib
 import dataclasses
 import re
-from collections.abc import Iterator
 from datetime import timedelta
-from functools import partial
 from typing import Any
 
 import ml_dtypes
 import numpy as np
 import pytest
-from support import waiting
+from support.agent_cluster import TIMEOUT_SECONDS, client, create_token, wait_until
 from support.agents import run_agent
 from support.policies import MARKER, write_policy
 from support.proxies import run_proxy
 
 from lomara.client import Client, TaskSpec
-from lomara.deployment.local import LocalCluster
 from lomara.protocol.values import parse_lease_id
 from lomara.security.certificates import (
     Authority,
@@ -29,22 +26,11 @@ from lomara.security.credentials import Credentials
 from lomara.security.identity import NODE_AUTHORITY_NAME
 from lomara.security.profile import load_profile
 
+__all__ = ["client"]
+
 pytestmark = pytest.mark.slow
 
-TIMEOUT_SECONDS = 120
 MODEL = {"weight": np.linspace(1, 2, 50_000, dtype=np.float32)}
-
-
-wait_until = partial(waiting.wait_until, timeout=TIMEOUT_SECONDS, interval=0.05)
-
-
-@pytest.fixture
-def client(cluster: LocalCluster) -> Iterator[Client]:
-    with cluster.create_client() as operator:
-        yield operator
-        for task in operator.list_tasks():
-            if task.status == "running":
-                operator.cancel_task(task.name)
 
 
 def submit_task(client: Client, name: str, model: Any = MODEL, **fields: Any) -> None:
@@ -63,10 +49,6 @@ def submit_task(client: Client, name: str, model: Any = MODEL, **fields: Any) ->
 
 def wait_for_end(client: Client, task: str) -> list[int]:
     return [version.number for version in client.watch_task(task, timeout_seconds=TIMEOUT_SECONDS)]
-
-
-def create_token(client: Client) -> str:
-    return client.admin.create_site_token("hospital").token
 
 
 def test_version_equals_numpy_fedavg_of_its_manifest(client, tmp_path):

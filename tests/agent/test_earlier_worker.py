@@ -1,7 +1,7 @@
 """A box that has moved to a worker of an earlier release during a lease."""
 
 import numpy as np
-from agent.test_failures import install_trainer
+from support.scripted_trainers import install_trainer
 from support.sites import run_site
 
 from lomara.protocol.box import Release

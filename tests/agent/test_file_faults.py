@@ -11,7 +11,7 @@ from unittest import mock
 
 import numpy as np
 import pytest
-from agent.test_failures import TRAINER, install_trainer
+from support.scripted_trainers import TRAINER, install_trainer
 from support.scripted_worker import wait_until
 from support.sites import compute_source_digest, get_delta, open_checked_site, run_lease, run_site
 

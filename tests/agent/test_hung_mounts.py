@@ -7,8 +7,8 @@ from types import SimpleNamespace
 
 import numpy as np
 import pytest
-from agent.test_reloading import change_policy, run_reloading_site, write_trainer
 from support.policies import write_policy
+from support.reloading_sites import change_policy, run_reloading_site, write_trainer
 from support.scripted_worker import wait_until
 from support.sites import compute_source_digest, run_lease
 

@@ -9,10 +9,13 @@ import sys
 
 import psutil
 import pytest
-from agent.test_failures import install_trainer, set_model  # noqa: F401
-from agent.test_suspension import ONE_SLOT, is_stopped, read_process_ids
+from support.scripted_trainers import (
+    install_trainer,
+    set_model,  # noqa: F401
+)
 from support.scripted_worker import wait_until
 from support.sites import get_delta, has_exited, run_lease, run_site
+from support.trainer_processes import ONE_SLOT, is_stopped, read_process_ids
 
 from lomara.agent.site.policy import TrainerPolicy
 from lomara.agent.site.pool import TrainerPool

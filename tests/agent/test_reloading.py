@@ -1,7 +1,6 @@
 """Changes of a running box's policy and of its trainers' code, against a scripted worker."""
 
 import asyncio
-import contextlib
 import itertools
 import json
 import math
@@ -12,8 +11,9 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 from support.policies import write_policy
+from support.reloading_sites import TRAINER, change_policy, run_reloading_site, write_trainer
 from support.scripted_worker import wait_until
-from support.sites import compute_source_digest, get_delta, open_checked_site, run_lease, run_site
+from support.sites import compute_source_digest, get_delta, run_lease, run_site
 
 from lomara.agent import redelivery
 from lomara.agent.site import availability, reloading
@@ -24,21 +24,6 @@ from lomara.runtime.files import write_directory_atomically
 from lomara.transport.box_client import BoxTransferClient
 
 TRAINERS = {"trainer": {"entry": "trainer", "directory": "code"}}
-# Adds `step` once the file `proceed` exists beside its dataset.
-TRAINER = """
-import sys, time
-from lomara.trainer import TrainResult
-counts = {{}}
-
-def train(model, context):
-    sys.path.append(str(context.data_path.parent))
-    counts[context.task] = counts.get(context.task, 0) + 1
-    step = {step}
-    context.data_path.with_name("started").touch()
-    while not context.data_path.with_name("proceed").exists():
-        time.sleep(0.01)
-    return TrainResult({{"weight": model["weight"] + step}}, 1, {{"loss": 1}})
-"""
 DIGEST = compute_source_digest(TRAINER.format(step="1"))
 
 
@@ -48,28 +33,6 @@ def prepare_worker(worker, monkeypatch):
     monkeypatch.setattr(reloading, "_POLL_SECONDS", 0.02)
     monkeypatch.setattr(availability, "_CHECK_INTERVAL_SECONDS", 0.02)
     monkeypatch.setattr(availability, "_MAX_CHECK_TIME_FRACTION", 1.0)
-
-
-def write_trainer(directory, step="1"):
-    write_directory_atomically(directory, {"trainer.py": TRAINER.format(step=step).encode()})
-
-
-@contextlib.asynccontextmanager
-async def run_reloading_site(worker, path):
-    async with open_checked_site(path) as site, worker.create_connector() as connector:
-        box = site.create_box("box", "site", connector)
-        async with worker.run_box(box):
-            task = asyncio.create_task(reloading.follow_policy(path, site, box))
-            try:
-                yield site
-            finally:
-                task.cancel()
-
-
-async def change_policy(site, directory, **keys):
-    previous = site.policy
-    write_policy(directory, **keys)
-    await wait_until(lambda: site.policy is not previous)
 
 
 async def test_policy_with_nan_applies_and_spares_the_running_lease(worker, tmp_path):

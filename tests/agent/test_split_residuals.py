@@ -2,8 +2,8 @@
 
 import numpy as np
 import pytest
-from core.test_state_machine import FAMILY, Scenario
 from support.policies import write_policy
+from support.scenario import FAMILY, Scenario
 from support.scripted_worker import wait_until
 from support.sites import get_delta, run_lease, run_site
 

@@ -5,18 +5,18 @@ import os
 import subprocess
 import sys
 from functools import partial
-from pathlib import Path
 
 import numpy as np
 import psutil
 import pytest
-from agent.test_box import CAPACITY, EchoHost, EchoWork, expect_release
 from deterministic.environment import VirtualLoop
 from msgspec.structs import replace
 from support import suspended_trainers
+from support.echo_box import CAPACITY, EchoHost, EchoWork, expect_release
 from support.policies import write_policy
 from support.scripted_worker import wait_until
 from support.sites import get_delta, has_exited, run_lease, run_site
+from support.trainer_processes import ONE_SLOT, is_stopped, read_process_ids
 
 from lomara.agent import pacing
 from lomara.agent.box import Box
@@ -25,18 +25,6 @@ from lomara.protocol.box import Release, Revoke, SetSlices
 from lomara.protocol.clock import REAL_TIME_CLOCK
 from lomara.protocol.tasks import Member
 from lomara.protocol.tensors import serialize_tensors
-
-ONE_SLOT = {"slot_count": 1, "compute_units": 1, "uplink_mbps": 900, "downlink_mbps": 900}
-
-
-def is_stopped(process_id: int) -> bool:
-    return psutil.Process(process_id).status() == psutil.STATUS_STOPPED
-
-
-async def read_process_ids(directory: Path) -> list[int]:
-    path = directory / "pids"
-    await wait_until(lambda: path.exists() and path.read_text().endswith("\n"))
-    return list(map(int, path.read_text().split()))
 
 
 @pytest.mark.slow

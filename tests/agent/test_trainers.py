@@ -7,8 +7,8 @@ from pathlib import Path
 import ml_dtypes
 import numpy as np
 import pytest
-from agent.test_failures import install_trainer
 from support.policies import MARKER, write_policy
+from support.scripted_trainers import install_trainer
 from support.scripted_worker import ScriptedWorker, wait_until
 from support.sites import get_delta, has_exited, run_lease, run_site
 

@@ -4,8 +4,8 @@ from unittest import mock
 
 import numpy as np
 import pytest
-from core.test_lease_states import plan_orders
-from core.test_state_machine import FAMILY, Scenario
+from support.lease_states import plan_orders
+from support.scenario import FAMILY, Scenario
 
 from lomara.aggregator.rounds import RoundAggregator
 from lomara.core.leases.lifecycle import find_lease

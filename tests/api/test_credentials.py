@@ -1,27 +1,13 @@
 """Enrolment, renewal, revocation and the audit log."""
 
 import pytest
+from support.enrolment import KEY, SIGNING, create_token, enrol_box
 
 from api.cluster import OPERATOR, SITE_ADMIN
 from lomara.protocol import link, routes
 from lomara.protocol.enrolment import SiteToken, decode_site_token, encode_site_token
 from lomara.protocol.errors import LomaraError
-from lomara.security.certificates import create_private_key, create_signing_request
 from lomara.security.credentials import Credentials
-
-KEY = create_private_key()
-SIGNING = {"certificate_request": create_signing_request(KEY)}
-
-
-async def create_token(cluster, site, **fields):
-    reply = await cluster.call(routes.CREATE_SITE_TOKEN, {"site": site, **fields})
-    return decode_site_token(reply.json["token"])
-
-
-async def enrol_box(cluster, token, box="box-1"):
-    return await cluster.call(
-        routes.ENROL_BOX, {"secret": token.secret, "box": box, **SIGNING}, None
-    )
 
 
 def save_credentials(directory, token, reply):

@@ -3,10 +3,10 @@
 from datetime import UTC, datetime
 
 import pytest
+from support.status_scenarios import FAMILY, join_box
 
 from api.browser import open_dashboard, requires_chromium
 from api.cluster import MEMBER, OPERATOR, OTHER_MEMBER, SITE_ADMIN, create_spec, wait_until
-from api.test_status_text import FAMILY, join_box
 from lomara.protocol import link, routes
 from lomara.protocol.box import Release
 

@@ -1,12 +1,12 @@
 """A change of a task that only evaluates, after some boxes have reported."""
 
 import pytest
-from core.test_spec_limits import create_call
-from core.test_state_machine import Scenario
+from support.api_calls import create_call
 from support.evaluations import (
     list_pending,
     run_evaluation_lease,
 )
+from support.scenario import Scenario
 
 from lomara.coordinator.api.operations.tasks import update_task
 from lomara.core.commands import UpdateTask

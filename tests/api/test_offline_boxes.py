@@ -1,6 +1,6 @@
 """Since when a site's box is offline."""
 
-from core.test_state_machine import Scenario
+from support.scenario import Scenario
 
 from lomara.coordinator.api.operations.sites import _describe_box
 from lomara.core.commands import SetWallTime

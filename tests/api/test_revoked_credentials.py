@@ -11,9 +11,9 @@ import msgspec
 import numpy as np
 import pytest
 from msgspec.structs import replace
+from support.enrolment import create_token, enrol_box
 
 from api.cluster import AGGREGATORS, MEMBER, OPERATOR, wait_until
-from api.test_credentials import create_token, enrol_box
 from lomara.aggregator.access import AccessPolicy, Peer
 from lomara.config import CLUSTER_FILE_NAME
 from lomara.coordinator.api import local_handlers

@@ -1,8 +1,8 @@
 """Why a task publishes no version."""
 
 import pytest
-from core.test_state_machine import FAMILY, Scenario
 from support.evaluations import grant_evaluation, send_release
+from support.scenario import FAMILY, Scenario
 
 from lomara.coordinator.api.stalls import describe_stall
 from lomara.core.commands import ChangeTask

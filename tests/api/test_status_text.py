@@ -1,22 +1,16 @@
 """Submission and status name the real reason for which a task does not run."""
 
 import pytest
-from core.test_lease_states import create_lease
-from core.test_state_machine import Scenario
 from msgspec.structs import replace
+from support.lease_states import create_lease
+from support.scenario import Scenario
+from support.status_scenarios import FAMILY, join_box
 
 from api.cluster import CAPACITY, MEMBER, OPERATOR, OTHER_MEMBER, create_spec, wait_until
 from lomara.coordinator.api.operations.sites import _describe_box
 from lomara.core.commands import ChangeSlices
 from lomara.protocol import link, routes
 from lomara.protocol.box import Release
-
-FAMILY = {"merge_family": "chest", "head_tensors": ("head",)}
-
-
-async def join_box(cluster, capacity=CAPACITY):
-    cluster.join_boxes({"north-1": "north"}, capacity)
-    await wait_until(lambda: cluster.state.online_box_count)
 
 
 def get_share(cluster):

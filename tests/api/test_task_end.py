@@ -4,9 +4,9 @@ from types import SimpleNamespace
 
 import msgspec
 import pytest
-from core.test_lease_states import LEASE_STATES, WORKING, apply_actions, create_lease
-from core.test_members import create_family, upload_update
-from core.test_state_machine import Scenario
+from support.families import create_family, upload_update
+from support.lease_states import LEASE_STATES, WORKING, apply_actions, create_lease
+from support.scenario import Scenario
 
 from lomara.client.client import _has_ended
 from lomara.coordinator.api.operations.tasks import get_task

@@ -5,7 +5,7 @@ import multiprocessing
 import msgspec
 import numpy as np
 import pytest
-from client.test_failover import Handler, coordinators, create_reply
+from support.mock_coordinators import Handler, coordinators, create_reply
 
 __all__ = ["coordinators"]
 

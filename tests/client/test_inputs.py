@@ -6,7 +6,7 @@ from decimal import Decimal
 
 import numpy as np
 import pytest
-from client.test_failover import create_spec
+from support.mock_coordinators import create_spec
 
 from lomara.client.bundles import Bundles
 from lomara.client.models import Model, encode_model

@@ -2,7 +2,7 @@
 
 import msgspec
 import numpy as np
-from client.test_failover import coordinators, create_reply, create_spec
+from support.mock_coordinators import coordinators, create_reply, create_spec
 
 from lomara.protocol import api
 

@@ -7,7 +7,7 @@ import time
 from collections.abc import Iterator
 
 import pytest
-from client.test_failover import (
+from support.mock_coordinators import (
     MODEL,
     MODEL_HEADERS,
     Coordinators,

@@ -4,9 +4,9 @@ from unittest import mock
 
 import msgspec
 import pytest
-from core.test_spec_limits import create_call
-from core.test_state_machine import FAMILY, Scenario
 from msgspec.structs import replace
+from support.api_calls import create_call
+from support.scenario import FAMILY, Scenario
 
 from lomara.client.client import Client
 from lomara.client.specs import compare_specs

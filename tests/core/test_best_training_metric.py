@@ -3,9 +3,9 @@
 import math
 
 import pytest
-from core.test_changes import change_task, get_terms
-from core.test_state_machine import Scenario
 from support.evaluations import create_scalars, list_pending, run_evaluation_lease, send_release
+from support.scenario import Scenario
+from support.task_changes import change_task, get_terms
 
 from lomara.core import commands
 from lomara.core.tasks.retention import find_best_version

@@ -3,15 +3,14 @@
 import math
 
 import pytest
-from core.test_state_machine import FAMILY, Scenario
-from msgspec.structs import replace
 from scipy.stats import norm
+from support.scenario import FAMILY, Scenario
+from support.task_changes import change_task, get_terms, set_capacity
 
 from lomara.coordinator.api.accountant import compute_epsilon, plan_budget
 from lomara.core import commands
 from lomara.core.tasks import retention
 from lomara.core.tasks.privacy import compute_noise_deviation
-from lomara.leadership.formats import decode_snapshot, encode_snapshot
 from lomara.leadership.grants import GrantWriter
 from lomara.protocol import link
 from lomara.protocol.box import PrivacyRules
@@ -22,22 +21,6 @@ from lomara.protocol.tasks import ModelInfo, PrivacySpec, TaskSpec
 @pytest.fixture
 def scenario():
     return Scenario()
-
-
-def change_task(scenario, task="task", from_version=None, **keys):
-    scenario.apply(commands.UpdateTask(task, keys, from_version))
-    assert decode_snapshot(encode_snapshot(scenario.state, b""))[0] == scenario.state
-
-
-def get_terms(scenario, writer, lease_id):
-    lease = scenario.state.boxes[lease_id.partition(":")[0]].leases[lease_id]
-    ((_, order),) = writer.create_orders([lease])
-    return order.terms
-
-
-def set_capacity(scenario, box, **fields):
-    box = scenario.state.boxes[box]
-    box.capacity = replace(box.capacity, **fields)
 
 
 def test_change_during_an_aggregation_leaves_the_sealed_round_alone(scenario):

@@ -1,7 +1,7 @@
 """DelayRound holds a seal only while that saves an update, and only for a bounded time."""
 
 import pytest
-from core.test_state_machine import Scenario
+from support.scenario import Scenario
 
 from lomara.core import commands
 from lomara.leadership.gateways import create_round_deadlines

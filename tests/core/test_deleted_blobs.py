@@ -1,7 +1,7 @@
 """A blob that was deleted can never be referenced, whatever changes before its report repeats."""
 
 import pytest
-from core.test_state_machine import FAMILY, Scenario
+from support.scenario import FAMILY, Scenario
 
 from lomara.core import commands
 from lomara.leadership.formats import decode_snapshot, encode_snapshot

@@ -1,10 +1,11 @@
 """A family starts as one job, and after a split nothing that one group does reaches another."""
 
 import pytest
-from core.test_changes import change_task
-from core.test_lease_states import apply_actions
-from core.test_members import create_family
-from core.test_state_machine import FAMILY, Scenario
+from support.families import create_family
+from support.lease_states import apply_actions
+from support.scenario import FAMILY, Scenario
+from support.shared_leases import create_shared_lease, create_trained_family
+from support.task_changes import change_task
 
 from lomara.core import commands
 from lomara.core.state import RoundSummary
@@ -12,21 +13,6 @@ from lomara.core.tasks.changes import plan_change
 from lomara.leadership.controller import Controller
 from lomara.protocol import link
 from lomara.protocol.errors import LomaraError
-
-
-def create_trained_family(**keys_by_task):
-    scenario = create_family(**keys_by_task)
-    scenario.upload(scenario.grant("a", "x"))
-    scenario.publish("x")
-    return scenario
-
-
-def create_shared_lease(**keys_by_task):
-    """Return a lease on version 1 that was granted before the split of x and y."""
-    scenario = create_trained_family(**keys_by_task)
-    lease_id = scenario.grant("a", "x")
-    scenario.apply(commands.SplitJob([["x"], ["y"]]))
-    return scenario, scenario.state.boxes["a"].leases[lease_id]
 
 
 @pytest.mark.parametrize("keys", [{"max_versions": 2}, {"max_staleness": 0}])

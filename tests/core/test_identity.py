@@ -1,7 +1,7 @@
 """Reports and orders that name a deleted task, or a lease or a round of a lost history."""
 
 import pytest
-from core.test_state_machine import FAMILY, WORKER, Scenario
+from support.scenario import FAMILY, WORKER, Scenario
 
 from lomara.core import commands
 from lomara.core.state import Family

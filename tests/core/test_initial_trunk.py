@@ -1,8 +1,8 @@
 """A merged job starts from the trunk of its first submitted task, which is job.tasks[0]."""
 
 import pytest
-from core.test_lease_states import apply_actions
-from core.test_state_machine import FAMILY, Scenario
+from support.lease_states import apply_actions
+from support.scenario import FAMILY, Scenario
 
 from lomara.core import commands
 

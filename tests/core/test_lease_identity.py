@@ -1,9 +1,10 @@
 """A lease outlives its task's spec, its job and its task, whose name can then be reused."""
 
 import pytest
-from core.test_changes import get_terms
-from core.test_state_machine import FAMILY, WORKER, Scenario
 from msgspec.structs import replace
+from support.identified_scenario import IdentifiedScenario
+from support.scenario import FAMILY, WORKER
+from support.task_changes import get_terms
 
 from lomara.core import commands
 from lomara.core.tasks import retention
@@ -11,25 +12,6 @@ from lomara.core.tasks.records import get_records
 from lomara.leadership.grants import GrantWriter
 from lomara.protocol import link
 from lomara.protocol.errors import LomaraError
-
-
-class IdentifiedScenario(Scenario):
-    """Every submission has a task ID, as the API gives it."""
-
-    def apply(self, command):
-        if isinstance(command, commands.SubmitTask):
-            command.task_id = f"{next(self.counter)}-id"
-        return super().apply(command)
-
-    def delete_task(self, name):
-        for action in ("cancel", "delete"):
-            self.apply(commands.ChangeTask(name, action))
-
-    def grant_merged_lease(self, names):
-        for name in names:
-            self.submit(name, config={"owner": name}, scalars=(name,), **FAMILY)
-        self.compose(names[0])
-        return self.grant("a", names[0])
 
 
 @pytest.fixture

@@ -3,52 +3,29 @@
 import itertools
 
 import pytest
-from core.test_changes import change_task, set_capacity
-from core.test_state_machine import FAMILY, Scenario
+from support.lease_states import (
+    ACKNOWLEDGED,
+    LEASE_STATES,
+    UPLOADED,
+    WORKING,
+    apply_actions,
+    create_lease,
+    plan_orders,
+)
+from support.scenario import FAMILY, Scenario
+from support.task_changes import change_task
 
 from lomara.coordinator.api.stalls import describe_stall
 from lomara.core import commands
 from lomara.core.leases.lifecycle import get_answer
-from lomara.leadership.aggregation import AggregationDispatcher
-from lomara.leadership.credits import CreditLedger
 from lomara.protocol import link
 from lomara.protocol.box import Receipt, Release
 from lomara.protocol.errors import LomaraError
-
-WORKING = ("running", "suspended", "offline")
-UPLOADED = ("uploaded", "reserved", "reserved_before_release")
-ACKNOWLEDGED = ("acknowledged", "acknowledged_before_release")
-LEASE_STATES = (*WORKING, *UPLOADED, *ACKNOWLEDGED, "sealed")
 
 
 @pytest.fixture
 def scenario():
     return Scenario()
-
-
-def apply_actions(scenario, *actions, task="task"):
-    for action in actions:
-        scenario.apply(commands.ChangeTask(task, action))
-        if action == "cancel":
-            scenario.apply(commands.StopCancelledLeases(task))
-
-
-def create_lease(scenario, lease_state):
-    set_capacity(scenario, "a", max_suspended_leases=1)
-    lease = scenario.grant("a")
-    if lease_state == "suspended":
-        scenario.apply(commands.ChangeSlices("a", {lease: 0.0}))
-    elif lease_state == "offline":
-        scenario.report(link.BoxLeft("a", 1, 0.0))
-    elif lease_state in ("uploaded", "reserved", "acknowledged", "sealed"):
-        scenario.report(link.BoxSent(Release(lease, "uploaded")))
-    if lease_state.startswith("reserved"):
-        scenario.report(link.ReserveMembers("sum", [lease], False))
-    if lease_state in (*ACKNOWLEDGED, "sealed"):
-        scenario.store_sum(lease)
-    if lease_state == "sealed":
-        scenario.advance(60)
-    return lease
 
 
 def publish_remaining_rounds(scenario):
@@ -212,14 +189,6 @@ def test_task_with_a_lost_sum_says_so_and_can_be_deleted(scenario, lease_state):
     create_lease(scenario, "sealed")
     scenario.report(late_report)
     assert len(scenario.state.tasks["task"].versions) == 1
-
-
-def plan_orders(scenario):
-    """Return the orders that a new leader gives for the jobs."""
-    state, orders = scenario.state, scenario.context.orders
-    orders.clear()
-    AggregationDispatcher(state, orders, CreditLedger(state)).plan(state.workers, set())
-    return [order for worker_orders in orders.values() for order in worker_orders]
 
 
 @pytest.mark.parametrize("others", ["y", "yz"])

@@ -1,8 +1,8 @@
 """A lease that resumes after a reconnection never takes its task over max_leases."""
 
 import pytest
-from core.test_families import create_shared_lease
-from core.test_state_machine import Scenario
+from support.scenario import Scenario
+from support.shared_leases import create_shared_lease
 
 from lomara.core.leases.lifecycle import find_lease
 from lomara.protocol import link

@@ -5,9 +5,9 @@ import random
 import msgspec
 import numpy as np
 import pytest
-from core.test_lease_states import apply_actions, plan_orders
-from core.test_state_machine import FAMILY, Scenario
 from msgspec.structs import replace
+from support.families import create_family, publish_first_version, upload_update
+from support.lease_states import apply_actions, plan_orders
 
 from lomara.aggregation import (
     Term,
@@ -18,38 +18,12 @@ from lomara.aggregation import (
 )
 from lomara.core import commands
 from lomara.core.jobs.splits import plan_member_split
-from lomara.core.leases.lifecycle import find_lease, get_answer
 from lomara.core.updates.metrics import compute_means
 from lomara.leadership.controller import Controller
 from lomara.protocol import api, link
-from lomara.protocol.box import Receipt, Release
+from lomara.protocol.box import Release
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.tensors import encode_update, parse_layout, serialize_tensors, view_tensors
-
-
-def create_family(names="xy", **keys_by_task):
-    scenario = Scenario()
-    for name in names:
-        scenario.submit(name, **FAMILY, **keys_by_task.get(name, {}))
-    scenario.compose(names[0])
-    return scenario
-
-
-def upload_update(scenario, lease, sample_count=10, scalars=None, **member_counts):
-    update = link.Update(lease, sample_count, sample_count, 1.0, scalars or {})
-    if member_counts:
-        update.members = {task: link.MemberWeight(x, x) for task, x in member_counts.items()}
-    scenario.report(link.BoxSent(Release(lease, "uploaded")))
-    origin = link.SumOrigin(find_lease(scenario.state, lease).model_id, ())
-    scenario.report(link.SumStored(scenario.create_blob(), [update], origin))
-    return get_answer(scenario.state, lease) == Receipt(lease)
-
-
-def publish_first_version(scenario):
-    """The job then knows that every box has samples of every member."""
-    for box in "abc":
-        upload_update(scenario, scenario.grant(box, "x"))
-    scenario.publish("x")
 
 
 def list_published_boxes(scenario, task):

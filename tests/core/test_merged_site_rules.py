@@ -1,9 +1,9 @@
 """Merged tasks that a site's rule stops although its boxes could train them."""
 
 import pytest
-from core.test_raised_min_boxes import declare_min_boxes
-from core.test_state_machine import FAMILY, Scenario
 from support.evaluations import Site, send_release
+from support.min_boxes import declare_min_boxes
+from support.scenario import FAMILY, Scenario
 
 from lomara.core.commands import ChangeTask, SetSiteRules, SplitJob
 from lomara.core.leases.lifecycle import find_lease, get_answer

@@ -1,9 +1,9 @@
 """Sites with min_sum_size on the state machine, with a gateway's real pooling of evaluations."""
 
 import pytest
-from core.test_members import upload_update
-from core.test_state_machine import FAMILY, WORKER
 from support.evaluations import Site, send_release
+from support.families import upload_update
+from support.scenario import FAMILY, WORKER
 
 from lomara.core import commands
 from lomara.leadership.credits import CreditLedger

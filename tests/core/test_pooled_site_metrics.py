@@ -1,8 +1,8 @@
 """The metrics of a site with min_sum_size, of which only some boxes set min_boxes."""
 
 import pytest
-from core.test_raised_min_boxes import declare_min_boxes
 from support.evaluations import Site
+from support.min_boxes import declare_min_boxes
 
 from lomara.core.updates.metrics import compute_means
 from lomara.protocol import link

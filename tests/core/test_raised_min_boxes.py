@@ -1,9 +1,10 @@
 """A box raises min_boxes while its uploaded update has no receipt."""
 
 import pytest
-from core.test_state_machine import FAMILY, Scenario
 from msgspec.structs import replace
 from support.evaluations import Site
+from support.min_boxes import declare_min_boxes
+from support.scenario import FAMILY, Scenario
 
 from lomara.core.commands import ChangeTask
 from lomara.core.leases.lifecycle import find_lease, get_answer
@@ -50,11 +51,6 @@ def test_reservation_excludes_the_update_so_that_its_partners_count():
     assert isinstance(get_answer(scenario.state, lease), Rejection)
     assert [find_lease(scenario.state, x).sum_id for x in partners] == ["second", "second"]
     assert scenario.store_sum(*partners).acknowledged == partners
-
-
-def declare_min_boxes(site, box, min_boxes, uploaded=()):
-    capacity = replace(site.state.boxes[box].capacity, privacy=PrivacyRules(min_boxes=min_boxes))
-    site.report(link.BoxJoined(2, Hello(1, box, "site", capacity, [], list(uploaded))))
 
 
 @pytest.mark.parametrize("is_reservation_repeated", [False, True])

@@ -3,7 +3,7 @@
 import random
 
 import pytest
-from core.test_state_machine import WORKER, Scenario
+from support.scenario import WORKER, Scenario
 
 from lomara.core import commands
 from lomara.core.boxes import receipts

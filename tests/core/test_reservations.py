@@ -1,7 +1,7 @@
 """What becomes of an update that a gateway has reserved for a sum."""
 
 import pytest
-from core.test_state_machine import Scenario
+from support.scenario import Scenario
 
 from lomara.core import commands
 from lomara.core.leases.lifecycle import get_answer

@@ -1,8 +1,8 @@
 """What the revocation of a box, a site or a serial does to uncommitted updates and evaluations."""
 
 import pytest
-from core.test_lease_states import ACKNOWLEDGED, LEASE_STATES, create_lease
-from core.test_state_machine import Scenario
+from support.lease_states import ACKNOWLEDGED, LEASE_STATES, create_lease
+from support.scenario import Scenario
 
 from lomara.core.commands import SetRevoked
 from lomara.protocol.box import Hello

@@ -1,18 +1,15 @@
 """The API refuses a spec that the log cannot store or that a box cannot read."""
 
-import msgspec
 import pytest
-from core.test_state_machine import FAMILY, Scenario
 from msgspec.structs import replace
+from support.api_calls import create_call
+from support.scenario import FAMILY, Scenario
 
-from lomara.coordinator.api.calls import Call, Envelope
 from lomara.coordinator.api.operations import blobs as blob_operations
 from lomara.coordinator.api.operations import tasks as task_operations
 from lomara.core.commands import SubmitTask
-from lomara.leadership.controller import Controller
 from lomara.protocol.api import UpdateRequest
 from lomara.protocol.errors import LomaraError
-from lomara.security.identity import Identity
 
 MEGABYTE_TEXT = "x" * 10**6
 
@@ -23,12 +20,6 @@ def scenario():
     for name in "xyz":
         scenario.submit(name, config={"first": MEGABYTE_TEXT}, **FAMILY)
     return scenario
-
-
-def create_call(scenario, task, body=None):
-    identity = Identity(role="operator", name="operator", scope="", serial="1")
-    envelope = Envelope("operation", identity, {"task": task}, msgspec.json.encode(body))
-    return Call(Controller(scenario.state), None, envelope)
 
 
 def run_action(scenario, action, task, body=None):

@@ -10,9 +10,9 @@ from datetime import timedelta
 
 import numpy as np
 import pytest
-from aggregator.test_box_protocol import LENGTH, ScriptedBox, create_update
 from support.agents import run_agent
 from support.policies import write_policy
+from support.scripted_box import LENGTH, ScriptedBox, create_update
 from support.stateful_trainer import BLOCK_FILE_NAME, VERSIONS_FILE_NAME
 from support.waiting import wait_until
 

@@ -4,7 +4,7 @@ import asyncio
 import json
 
 import pytest
-from gateway.test_held_updates import start_leases, wait_in_thread
+from support.gateway_leases import start_leases, wait_in_thread
 from support.gateways import submit_task
 
 pytestmark = pytest.mark.slow

@@ -5,25 +5,12 @@ import shutil
 
 import numpy as np
 import pytest
+from support.gateway_leases import start_leases, wait_in_thread
 from support.gateways import submit_task
-from support.waiting import wait_until
 
 from lomara.protocol.box import Evaluation, Receipt, Rejection, Release, Resolve
 
 pytestmark = pytest.mark.slow
-
-
-async def start_leases(create_box, site, count):
-    boxes = [await create_box(site, index) for index in range(count)]
-    for box in boxes:
-        await box.connect()
-    for box in boxes:
-        await box.start_lease()
-    return boxes
-
-
-async def wait_in_thread(condition):
-    await asyncio.to_thread(wait_until, condition)
 
 
 async def cancel_and_pull(client, task):

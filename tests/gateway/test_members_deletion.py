@@ -9,7 +9,7 @@ from types import SimpleNamespace
 from unittest import mock
 
 import pytest
-from gateway.test_rules import create_update
+from support.gateway_updates import create_update
 from support.waiting import wait_until_async
 
 from lomara.aggregator.sums import SumDeferredError, SumWriter

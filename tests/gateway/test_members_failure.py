@@ -5,7 +5,7 @@ import contextlib
 from unittest import mock
 
 import pytest
-from gateway.test_held_updates import start_leases, wait_in_thread
+from support.gateway_leases import start_leases, wait_in_thread
 from support.gateways import Gateway, submit_task
 
 from lomara.gateway.update_store import HeldUpdates, UpdateRecord

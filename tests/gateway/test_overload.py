@@ -5,7 +5,7 @@ import random
 from collections import Counter
 
 import pytest
-from core.test_state_machine import Scenario
+from support.scenario import Scenario
 
 from lomara.aggregator.gateway_sums import SumAdmission
 from lomara.gateway.central import choose_workers

@@ -7,7 +7,7 @@ import os
 from unittest import mock
 
 import pytest
-from gateway.test_held_updates import start_leases, wait_in_thread
+from support.gateway_leases import start_leases, wait_in_thread
 from support.gateways import submit_task
 from support.waiting import wait_until_async
 

@@ -6,6 +6,7 @@ from types import SimpleNamespace
 from unittest import mock
 
 import pytest
+from support.gateway_updates import create_update
 
 from lomara.aggregator.sums import SumWriter
 from lomara.gateway.flush import GatewayFlushRule, compute_send_time
@@ -17,7 +18,6 @@ from lomara.protocol.errors import LomaraError
 from lomara.protocol.link import (
     MemberWeight,
     RoundDeadline,
-    Update,
 )
 
 DEADLINE = RoundDeadline(due_time=300.0, round_seconds=300.0, min_base_version=3, is_final=False)
@@ -27,10 +27,6 @@ LEASE_TERMS = {"train": True, "due_time": 100.0}
 def get_send_time(now, base_version=5, phase=0.5, deadline=DEADLINE, **options):
     options |= {"delivery_seconds": 10.0, "spread_seconds": 40.0, "phase": phase}
     return compute_send_time(now, deadline, base_version, 150.0, **options)
-
-
-def create_update(lease, norm=1.0, weight=10, loss=1.0):
-    return Update(lease, weight, float(weight), norm, {"task": {"loss": loss}})
 
 
 def list_groups(groups, updates):

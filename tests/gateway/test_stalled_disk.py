@@ -4,7 +4,7 @@ import asyncio
 import os
 
 import pytest
-from gateway.test_held_updates import start_leases
+from support.gateway_leases import start_leases
 from support.gateways import submit_task
 
 from lomara.protocol.box import Grant, Receipt

@@ -5,7 +5,11 @@ import asyncio
 import numpy as np
 import psutil
 import pytest
-from agent.test_cluster import client, create_token, wait_until  # noqa: F401
+from support.agent_cluster import (
+    client,  # noqa: F401
+    create_token,
+    wait_until,
+)
 from support.agents import run_agent
 from support.policies import write_policy
 from support.sites import has_exited

@@ -3,7 +3,7 @@
 from unittest import mock
 
 import pytest
-from leadership.test_health import report_health
+from support.health_reports import report_health
 from support.leader import Leader
 
 from lomara.core.state import ClusterState

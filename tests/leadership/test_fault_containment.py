@@ -1,9 +1,9 @@
 """One faulty command, decision or job changes nothing in part, and stops no other task."""
 
 import pytest
-from core.test_lease_identity import IdentifiedScenario
-from core.test_state_machine import WORKER
+from support.identified_scenario import IdentifiedScenario
 from support.replicas import BOX_COUNT, Replicas
+from support.scenario import WORKER
 
 from lomara.core import commands
 from lomara.core.leases import lifecycle as leases

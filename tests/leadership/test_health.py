@@ -1,7 +1,8 @@
 """Leases and aggregations leave a node that cannot do them, although it sends heartbeats."""
 
 import pytest
-from leadership.test_aggregation_dispatch import Failover
+from support.failover import Failover
+from support.health_reports import report_health
 from support.leader import Leader
 
 from lomara.core.blobs import BLOB_HORIZON_SECONDS
@@ -11,18 +12,6 @@ from lomara.protocol.health import WorkerHealth
 from lomara.protocol.values import Blob, create_blob_id
 
 FAILING, SLOW = WorkerHealth(failure="failing"), WorkerHealth(slowness="slow")
-
-
-def report_health(leader):
-    """Return the health by node, which the workers' later frames carry."""
-    healths, report = {}, leader.report
-
-    def report_with_health(node, *reports):
-        leader.credits = link.Credits(1e3, 1e9, 32, health=healths.get(node))
-        report(node, *reports)
-
-    leader.report = report_with_health
-    return healths
 
 
 @pytest.mark.parametrize("health", [FAILING, SLOW])

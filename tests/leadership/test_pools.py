@@ -3,8 +3,8 @@
 from types import SimpleNamespace
 
 import pytest
-from leadership.test_routing import Fleet
 from support.evaluations import Site
+from support.routed_fleet import Fleet
 
 from lomara.core.commands import MoveLease
 from lomara.core.state import Worker

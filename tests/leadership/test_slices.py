@@ -3,7 +3,7 @@
 import math
 
 import pytest
-from core.test_state_machine import FAMILY, WORKER, Scenario
+from support.scenario import FAMILY, WORKER, Scenario
 
 from lomara.core import commands
 from lomara.core.commands import ChangeSlices

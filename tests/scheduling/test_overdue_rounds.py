@@ -1,10 +1,10 @@
 """Past its end, a synchronous round still gets the leases without which it cannot be sealed."""
 
 import pytest
-from core.test_changes import change_task, set_capacity
-from core.test_members import create_family, publish_first_version, upload_update
-from core.test_state_machine import Scenario
 from support.evaluations import Site
+from support.families import create_family, publish_first_version, upload_update
+from support.scenario import Scenario
+from support.task_changes import change_task, set_capacity
 
 from lomara.leadership.controller import Controller
 from lomara.protocol.box import PrivacyRules

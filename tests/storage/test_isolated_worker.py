@@ -4,7 +4,7 @@ import asyncio
 import socket
 
 import pytest
-from storage.test_replication import DATA, find_other_node, nodes
+from support.storage_nodes import DATA, find_other_node, nodes
 from support.waiting import wait_until_async
 
 from lomara.protocol.errors import LomaraError

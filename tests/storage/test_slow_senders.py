@@ -5,7 +5,7 @@ import contextlib
 from unittest import mock
 
 import pytest
-from storage.test_replication import DATA, nodes
+from support.storage_nodes import DATA, nodes
 from support.waiting import wait_until_async
 
 from lomara.aggregator import sums

@@ -8,7 +8,7 @@ import time
 from functools import partial
 
 import pytest
-from storage.test_replication import DATA, StubConnection, find_other_node, nodes
+from support.storage_nodes import DATA, StubConnection, find_other_node, nodes
 from support.waiting import wait_until_async
 
 from lomara.protocol.errors import LomaraError

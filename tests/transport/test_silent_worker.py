@@ -3,8 +3,8 @@
 import asyncio
 
 import pytest
+from support.bulk_service import CONTENT, UPLOAD, credentials, service
 from support.waiting import run_ready_callbacks
-from transport.test_bulk import CONTENT, UPLOAD, credentials, service
 
 from lomara.protocol.errors import LomaraError
 from lomara.transport.messages import Download, Query, Upload
