@@ -3,12 +3,17 @@
 from unittest import mock
 
 import pytest
+from msgspec.structs import replace
 from support.leader import MODEL_ID, Leader
 from support.scenario import WORKER, Scenario
 
 from lomara.core import commands
+from lomara.leadership.share_estimation import forecast_outlook
 from lomara.leadership.unreadable_blobs import UnreadableBlobMonitor
 from lomara.protocol import link
+from lomara.protocol.api import Outlook
+from lomara.protocol.tasks import ModelInfo
+from lomara.protocol.values import Blob
 
 
 def stop_holders(leader):
@@ -85,3 +90,35 @@ def test_task_continues_without_the_inputs_that_its_backup_lacks(is_sealed):
     assert job.optimizer_state_id is None
     scenario.upload(lease := scenario.grant("a"))
     assert scenario.publish() == [lease]
+
+
+def test_stalled_task_blames_no_setting_and_conflicts_with_no_task():
+    leader = Leader()
+    leader.connect("d")
+    leader.join_box("box")
+    state = leader.controller.state
+    for name, holders in (("stalled", ["a", "b"]), ("other", ["c", "d"]), ("third", ["c", "d"])):
+        spec = replace(state.tasks["task"].spec, name=name, max_staleness=0)
+        model = Blob(f"0-{name}", "digest", 1000, holders)
+        leader.controller.apply(commands.SubmitTask(spec, ModelInfo(1000, 250, 1.0), model))
+    leader.collect_orders(link.GrantLeases, 2)
+    del leader.sessions["a"], leader.sessions["b"]
+    leader.collect_orders(link.GrantLeases, 40)
+
+    for name in ("task", "stalled"):
+        share = leader.controller.explain_share(name)
+        assert "no live node can read" in share.reason
+        assert share.outlook == Outlook(0.0, 0.0, 0.0, "", [])
+    assert "stalled" not in leader.controller.explain_share("other").outlook.conflicting_tasks
+
+
+def test_forecast_gives_a_stalled_task_no_entitlement():
+    leader = Leader()
+    leader.join_box("box")
+    stop_holders(leader)
+    leader.collect_orders(link.GrantLeases, 40)
+    spec = replace(leader.controller.state.tasks["task"].spec, name="new", train_seconds=60)
+
+    outlook = forecast_outlook(leader.controller.scheduler, spec, 1000, 1000)
+
+    assert outlook.fleet_fraction == pytest.approx(1.0)

@@ -46,7 +46,8 @@ def forecast_outlook(
     maximums = [job.supply.slot_count if job.index >= 0 else slot_count for job in jobs]
     for index, job in enumerate(jobs):
         # A waiting job has no entitlement, but the task's own family starts with it.
-        if job.is_waiting and job.job.spec.merge_family != spec.merge_family:
+        is_own_family = spec.merge_family and job.job.spec.merge_family == spec.merge_family
+        if job.is_waiting and not is_own_family:
             maximums[index] = 0.0
     claims = [
         Claim(index, item.tenant, state.tenant_weights.get(item.tenant, 1.0), item.weight)
@@ -57,17 +58,20 @@ def forecast_outlook(
         zip(specs, [*(job.supply for job in jobs), supply], counts.tolist(), strict=True)
     )
     obstacle = find_obstacle(scheduler, requirements, supply_table.fleet)
-    return _create_outlook(demands[-1], demands[:-1], slot_count, obstacle)
+    others = [demand for demand in demands[:-1] if demand[2] > 0]
+    return _create_outlook(demands[-1], others, slot_count, obstacle)
 
 
 def get_outlook(
     scheduler: Scheduler, job: JobState, status: ShareStatus, obstacle: Obstacle | None
 ) -> Outlook:
     """Return the forecast for a running task, or what it has met if it lags."""
+    if job.is_waiting and not is_waiting_for_members(job.job):
+        return Outlook(0.0, 0.0, 0.0, "", [])  # It needs an unreadable blob, and no setting helps.
     others = [
         (other.job.spec, other.supply, other.ledger.entitled_slot_count)
         for other in (scheduler.fleet.jobs if job.is_synchronous else ())
-        if other.is_pending and other is not job
+        if other.is_pending and not other.is_waiting and other is not job
     ]
     # The limits apply to a merged job as a whole, and the task is entitled to its part.
     demand = (job.job.spec, job.supply, job.ledger.entitled_slot_count)
