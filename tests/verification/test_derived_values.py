@@ -101,6 +101,17 @@ CASES = {
             create_version("a", 1, 20, ["box-0:1", "box-0:2"]),
         ],
     ),
+    "false outlier": ("exactly_once", "is no outlier", create_outlier_round((2.0, 100, 1e-9))),
+    "false outlier beside a true one": (
+        "exactly_once",
+        "box-2:1 is no outlier",
+        create_outlier_round((1000.0, 100, 1e-4), (2.0, 100, 1e-9)),
+    ),
+    "outlier at full weight": (
+        "exactly_once",
+        "expected at most",
+        create_outlier_round((1000.0, 100, 100)),
+    ),
     "only outliers": (
         "minimum",
         "from 0 boxes",

@@ -167,6 +167,7 @@ class Pending(Line, tag="pending", omit_defaults=True):
     task: str
     leases: list[str]
     is_cancelled: bool = False  # The drain cancelled the task and waited for its last round.
+    outliers: list[str] = []  # Only in histories of earlier releases, which did not count these.
 
 
 Event = (

@@ -12,6 +12,7 @@ from itertools import zip_longest
 import numpy as np
 
 from lomara.verification.history import VersionPublished
+from lomara.verification.outliers import find_outlier_mismatch
 from lomara.verification.rounds import find_staleness
 from lomara.verification.run import Run
 
@@ -39,6 +40,7 @@ def _compare_weights(run: Run, version: VersionPublished) -> str | None:
     if not version.weights:
         return None
     outliers, expected_total = set(version.outliers), 0
+    outlier_fractions = {}
     for lease_id, weight in zip(version.leases, version.weights, strict=False):
         lease = run.leases.get(lease_id)
         staleness = find_staleness(version, lease) if lease else None
@@ -46,6 +48,7 @@ def _compare_weights(run: Run, version: VersionPublished) -> str | None:
             return None
         expected = lease.sample_count / math.sqrt(1 + staleness)
         if lease_id in outliers:
+            outlier_fractions[lease_id] = weight / expected if expected else 0.0
             continue
         if not math.isclose(weight, expected, rel_tol=_WEIGHT_TOLERANCE):
             return f"lease {lease_id} has weight {weight:g}; expected {expected:g}"
@@ -53,7 +56,7 @@ def _compare_weights(run: Run, version: VersionPublished) -> str | None:
     total = version.total_weight
     if total is not None and not math.isclose(total, expected_total, rel_tol=_WEIGHT_TOLERANCE):
         return f"it has total_weight {total:g} for {expected_total} samples"
-    return None
+    return find_outlier_mismatch(run, version, outlier_fractions)
 
 
 def _compare_sketches(run: Run, version: VersionPublished, model_norm: float) -> str | None:

@@ -17,6 +17,7 @@ from lomara.verification.lease_columns import LeaseColumns, create_lease_columns
 from lomara.verification.lease_gap import compute_lease_gap
 from lomara.verification.lease_table import tabulate_leases
 from lomara.verification.misses import MissKind, classify_miss
+from lomara.verification.outliers import describe_unchecked_outliers
 from lomara.verification.recomputation import check_models
 from lomara.verification.rounds import check_manifests, check_overdue_rounds
 from lomara.verification.run import Run, index_history
@@ -253,7 +254,7 @@ def _evaluate_promises(
                 check_overdue_rounds(run),
                 check_models(run),
             ),
-            ""
+            describe_unchecked_outliers(run)
             if run.is_complete
             else "the history has no end line, so it may lack the last rounds",
         ),

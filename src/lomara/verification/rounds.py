@@ -5,6 +5,7 @@ from collections.abc import Iterator
 
 from lomara.protocol.clock import ClusterClock
 from lomara.verification.history import FaultStart, VersionPublished
+from lomara.verification.outliers import list_counted_leases
 from lomara.verification.run import LeaseRecord, Run
 
 MAX_AGGREGATION_SECONDS = 60.0  # Real seconds.
@@ -40,7 +41,7 @@ def check_overdue_rounds(run: Run) -> Iterator[str]:
         overdue_time = pending.time - (task.max_staleness + 2) * task.round_seconds - margin
         boxes = {
             lease.start.box
-            for lease in filter(None, map(run.leases.get, pending.leases))
+            for lease in list_counted_leases(run, pending)
             if lease.ack_time is not None and lease.ack_time < overdue_time
         }
         is_idle = max(recovery_time, publish_times.get(pending.task, -math.inf)) < overdue_time

@@ -9,6 +9,7 @@ from operator import itemgetter
 
 from lomara.protocol.clock import ClusterClock
 from lomara.verification.history import FaultStart, VersionPublished, VersionRead
+from lomara.verification.outliers import list_counted_leases
 from lomara.verification.run import LeaseRecord, Run
 
 ROUNDING_TOLERANCE = 1e-6  # Relative, for sums of slices.
@@ -106,7 +107,7 @@ def _check_final_rounds(run: Run) -> Iterator[str]:
             continue
         waiting = [
             lease
-            for lease in filter(None, map(run.leases.get, pending.leases))
+            for lease in list_counted_leases(run, pending)
             if lease.ack_time is not None and lease.ack_time < stop_time
         ]
         box_count = _count_boxes(waiting, len(waiting))
