@@ -76,6 +76,8 @@ def assert_versions_follow_manifests(client, task, pending_leases):
 def assert_each_box_counts_once(client, task):
     spec = client.get_task(task).spec
     steps = [BOX_STEPS[box] for box, site in BOX_SITES.items() if site == spec.dataset]
+    # Evaluations may follow the task's end. A lost one makes this time out.
+    wait_until(lambda: all(x.evaluation_count >= len(steps) for x in client.list_versions(task)))
     for version in client.list_versions(task):
         assert version.evaluation_count == len(steps), (task, version.number)
         assert version.evaluation["loss"] == pytest.approx(np.mean(steps) / (1 + version.number))

@@ -54,6 +54,31 @@ def test_restart_of_the_gateway_leases_its_evaluations_again():
     assert site.task.error_counts == {}
 
 
+@pytest.mark.parametrize("offline_seconds", [0, 5, 60])
+@pytest.mark.parametrize("step_seconds", [0, 0.3, 1])
+def test_task_that_finishes_soon_after_a_restore_gets_every_mean(offline_seconds, step_seconds):
+    site = Site(2, "ab")
+    site.submit(evaluation_box_count=2, max_versions=3, best_metric="loss")
+    site.hold_evaluation("a", 1)
+    site.apply(commands.RestoreBackup(1))
+    site.advance(offline_seconds)
+    site.restart_gateway("a")
+    site.advance(step_seconds)
+    site.join("b")
+    for _ in range(3):
+        site.advance(step_seconds)
+        site.store_sum(*site.hold_updates("ab"))
+        site.publish()
+    assert site.task.status == "finished"
+    assert [version.evaluation_count for version in site.task.versions] == [0] * 4
+
+    for _ in range(10):
+        site.deliver_orders(2)
+        for box, versions in list_pending(site).items():
+            site.hold_evaluation(box, {"a": 1, "b": 3}[box], version=versions[0])
+    assert list(map(get_result, site.task.versions)) == [(2, 2)] * 4
+
+
 def test_lost_report_is_ordered_again_without_new_leases():
     site = Site(2, "ab")
     site.submit(evaluation_box_count=2)
