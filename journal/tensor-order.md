@@ -63,6 +63,34 @@ beside a variance that moves from 1 to 0, looks like a swap. With Adam on a smal
 It takes 26 ms for BERT-base, and is skipped if the result has the model's order. It is statistical, and stays only because
 nothing exact sees a copy into `parameters()`. It sees neither an evaluation nor a reply that repeats the received keys, which remain a stated limit.
 
+## What no rule can decide
+
+These trainers get a file whose sequence is `decoder`, `encoder`, with equal shapes:
+
+```python
+encoder, decoder = (model[name] for name in model)      # P: by position
+tensors = {name: model[name] for name in model}         # N: by name
+decoder, encoder = (model[name] for name in model)      # Q: by position, written for this file
+```
+
+Each then trains and returns new arrays as `{"encoder": ..., "decoder": ...}`. All three make the same calls on the model, and return the same
+names in the same order; `test_positions.py` records that for P and N. Their values prove nothing either: for each P there is an N that computes
+the same arrays from this input, because training is an arbitrary function. So a rule that sees the file, the calls and the result answers P and N alike.
+P needs an error, and N must run without a new key.
+
+| Rule | Why it fails |
+| --- | --- |
+| Refuse at submission | The file is the same for P and N, and the trainer is at the site. |
+| Refuse a result in another order than it was received | N has such a result. So has every network that loads a file by name. |
+| Adopt the result's order, and train again | Right for P and N, but it silently swaps Q, which is right today. It is also a trial run. |
+| Shuffle the keys, or sort them by shape | Equal shapes still fit, and a trainer that flattens the model checks no shape. |
+
+One case is exact: a trainer that works in place returns the very array objects that it received, so their permutation is visible at any size
+and after any number of steps. That is now refused. A one-way copy, as into a target network, is no permutation and passes.
+
+What stays, as a stated limit: no declared order, positions from the keys or a loop, no `load_state_dict`, and a result that is an evaluation,
+repeats the received keys, or has new arrays that are too small or too far trained for the correlation.
+
 ## Real checkpoints
 
 DistilGPT-2, T5-small and BERT-base, of 230 to 417 MiB, each trained one version on a real agent: as a sharded directory, as a

@@ -7,4 +7,4 @@
 - **Test:** `tests/agent/test_model_naming.py::test_app_that_echoes_the_keys_confirms_no_guessed_order`, which failed first. The real run now fails its lease too.
 - **Limit:** If the file's own order happens to fit such an app's shapes, its reply is that of an app that reads by name, and is accepted.
 - **Follow-up tester, a model:** On a real agent, apps that reply with the received keys or with indices failed their leases, and those with their own names gave the exact model.
-- **Expected failure:** `agent/test_model_naming.py::test_app_that_echoes_the_keys_of_equal_shapes_updates_the_right_tensor`.
+- **Closed as a limit:** [tensor-order.md](../tensor-order.md#what-no-rule-can-decide) has the proof, and the last exact check.

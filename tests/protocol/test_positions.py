@@ -94,11 +94,37 @@ def test_copy_of_a_state_dict_has_no_order_either(copy_tensors):
         list(copy_tensors(create_model().to_state_dict()).values())
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="7.200")
-def test_positions_from_the_keys_need_a_declared_order():
-    model = create_model()
-    with pytest.raises(LomaraError, match="`tensor_order`"):
-        _encoder, _decoder = (model[name] for name in model)
+def train_by_position(model):
+    """Right only if the model's first name is `encoder`."""
+    encoder, decoder = (model[name] for name in model)
+    return {"encoder": encoder + 1, "decoder": decoder + 2}
+
+
+def train_by_name(model):
+    tensors = {name: model[name] for name in model}
+    return {"encoder": tensors["encoder"] + 1, "decoder": tensors["decoder"] + 2}
+
+
+def test_positions_from_the_keys_make_the_calls_of_reading_by_name():
+    """The reason for a stated limit: no rule can refuse only the first of these trainers."""
+
+    class RecordingModel(dict):
+        def __iter__(self):
+            for name in super().__iter__():
+                calls.append(("next", name))
+                yield name
+
+        def __getitem__(self, name):
+            calls.append(("getitem", name))
+            return super().__getitem__(name)
+
+    traces = []
+    for train in (train_by_position, train_by_name):
+        calls = []
+        result = train(RecordingModel(decoder=np.zeros(2), encoder=np.ones(2)))
+        traces.append((calls, list(result)))
+
+    assert traces[0] == traces[1]
 
 
 def test_single_tensor_needs_no_order():

@@ -44,7 +44,7 @@ from lomara.protocol.tensors import (
     view_tensors,
 )
 from lomara.protocol.tensors.normalization import is_statistic
-from lomara.protocol.tensors.positions import TensorOrderError
+from lomara.protocol.tensors.positions import TensorOrderError, check_returned_arrays
 from lomara.protocol.values import MAX_SCALAR_MAGNITUDE, NonNegativeInt, get_non_finite_marker
 from lomara.runtime.files import map_file, write_file_atomically
 from lomara.trainer import (
@@ -182,11 +182,14 @@ class Execution:
 
         def train_member(context: TaskContext) -> int:
             task, context = context.task, dataclasses.replace(context, work_fraction=work_fraction)
-            trained = self._trainer.train(self._load_models()[task], context)
+            base = self._load_models()[task]
+            received = {} if base.is_ordered else dict(base.items())
+            trained = self._trainer.train(base, context)
             count = _convert_count(_require_type(trained, TrainResult).sample_count)
             if is_merged and count == 0:  # Its tensors may not be finite.
                 return 0
             model = self._convert_model(task, trained.model)
+            check_returned_arrays(received, trained.model)
             if is_merged:
                 # Invalid tensors must fail this member before they enter the mean trunk.
                 _encode_update(serialize_tensors(self._load_stored_tensors(task)), model)

@@ -96,6 +96,19 @@ class UnorderedStateDict(UnorderedTensors, OrderedDict[str, Any]):
         return OrderedDict(self).__reduce__()
 
 
+def check_returned_arrays(received: Mapping[str, Array], trained: Mapping[str, object]) -> None:
+    """Refuse a result that has the received array objects under a permutation of their names.
+
+    A trainer that reads by name can copy one tensor to another, but has no reason to exchange them.
+    """
+    names = {id(array): name for name, array in received.items()}
+    sources = {name: names[id(array)] for name, array in trained.items() if id(array) in names}
+    moved = {name: source for name, source in sources.items() if name != source}
+    if moved and moved.keys() == set(moved.values()):
+        name, source = next(iter(moved.items()))
+        raise create_order_error(f"the trainer returns tensor {source!r} as {name!r}")
+
+
 def check_trained_names(base: Mapping[str, Array], trained: Mapping[str, Array]) -> None:
     """Refuse a result whose tensors continue those at their positions, not those of their names.
 
