@@ -68,9 +68,9 @@ nothing exact sees a copy into `parameters()`. It sees neither an evaluation nor
 These trainers get a file whose sequence is `decoder`, `encoder`, with equal shapes:
 
 ```python
-encoder, decoder = (model[name] for name in model)      # P: by position
-tensors = {name: model[name] for name in model}         # N: by name
-decoder, encoder = (model[name] for name in model)      # Q: by position, written for this file
+encoder, decoder = (model[name] for name in model)  # P: by position
+tensors = {name: model[name] for name in model}  # N: by name
+decoder, encoder = (model[name] for name in model)  # Q: by position, written for this file
 ```
 
 Each then trains and returns new arrays as `{"encoder": ..., "decoder": ...}`. All three make the same calls on the model, and return the same
