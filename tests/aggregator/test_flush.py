@@ -35,6 +35,17 @@ def test_batch_is_full_once_no_update_is_expected() -> None:
     assert rule.is_full(key)
 
 
+def test_later_lease_of_a_box_replaces_the_expected_one() -> None:
+    rule, key = FlushRule(REAL_TIME_CLOCK), create_ticket().sum_key
+    for lease_id in ("box:1", "other:1", "box:2"):
+        rule.expect_update(create_ticket(lease_id))
+
+    rule.forget_update("box:2")
+    assert not rule.is_full(key)
+    rule.forget_update("other:1")
+    assert rule.is_full(key)
+
+
 @pytest.mark.parametrize(
     ("fields", "now", "expected_seconds"),
     [

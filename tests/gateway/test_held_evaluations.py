@@ -105,12 +105,26 @@ async def test_mean_is_complete_when_one_of_two_gateways_returns(
     await check_mean(client, site, 5, 3)
 
 
-async def test_pause_loses_no_evaluation_without_min_sum_size(client, start_gateway, create_box):
-    gateway = start_gateway("unpooled")
-    submit_task(client, "unpooled", evaluation_box_count=1)
-    box = await create_box("unpooled", 0)
+async def evaluate_next_lease(box, loss):
+    await box.start_lease()
+    assert box.grant.evaluate
+    send_result(box, loss)
+
+
+@pytest.mark.parametrize("max_versions", [0, 1])
+async def test_pause_loses_no_evaluation_without_min_sum_size(
+    client, start_gateway, create_box, max_versions
+):
+    name = f"unpooled{max_versions}"
+    gateway = start_gateway(name)
+    submit_task(client, name, evaluation_box_count=1, max_versions=max_versions)
+    box = await create_box(name, 0)
     await box.connect()
     await box.start_lease()
+    if box.grant.train:
+        await box.upload(1)
+        await box.start_lease()
+    assert box.grant.evaluate
 
     os.killpg(gateway.process.pid, signal.SIGSTOP)
     await asyncio.to_thread(wait_until, lambda: not gateway.get_status().worker_count)
@@ -118,12 +132,24 @@ async def test_pause_loses_no_evaluation_without_min_sum_size(client, start_gate
     os.killpg(gateway.process.pid, signal.SIGCONT)
     await asyncio.to_thread(wait_until, lambda: gateway.get_status().worker_count)
     await box.connect()
-    await box.start_lease()
-    if box.grant.train:
-        await box.upload(1)
-        if not client.get_version("unpooled").evaluation_count:
-            await box.start_lease()
-    if box.grant.evaluate:
-        send_result(box, 2)
+    # The Hello has ended the first lease, so its result is now either committed or lost.
+    if not client.get_version(name).evaluation_count:
+        await evaluate_next_lease(box, 2)
 
-    await check_mean(client, "unpooled", 2, 1)
+    await check_mean(client, name, 2, 1)
+
+
+async def test_sum_does_not_wait_for_a_lease_that_its_box_has_replaced(
+    client, start_gateway, create_box
+):
+    start_gateway("replaced", hold_seconds=600)
+    submit_task(client, "replaced")
+    box = await create_box("replaced", 0)
+    await box.connect()
+    await box.start_lease()
+
+    await box.connect()  # As a restarted agent, which lists no lease.
+    await box.start_lease()
+    await box.upload(1)
+
+    await asyncio.to_thread(wait_until, lambda: client.get_task("replaced").acknowledged_count)

@@ -74,7 +74,7 @@ def test_update_waits_less_if_it_is_superseded_or_its_last_round_needs_a_large_s
     )
 
     for index in range(10_000):
-        rule.expect_update(SimpleNamespace(**vars(ticket), lease=index, **LEASE_TERMS))
+        rule.expect_update(SimpleNamespace(**vars(ticket), lease=f"box{index}:1", **LEASE_TERMS))
 
     assert rule.get_hold_seconds(ticket, 0.0, 10_000) == pytest.approx(expected_seconds, abs=0.4)
     assert rule.is_closed(ticket) == (base_version < 5)

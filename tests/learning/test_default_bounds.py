@@ -148,6 +148,9 @@ def test_rounding_error_of_a_rejected_update_enters_no_later_version(client):
     wait_until(lambda: client.get_version("residual").number >= last_version)
     client.cancel_task("residual")
 
+    detail = client.get_task("residual")
+    assert detail.site_error_counts["c"]["invalid"] >= 1
+    assert "exceeds the limit" in detail.last_rejection and "box c" in detail.last_rejection
     steps = wait_for_steps(client, "residual")
     assert len(steps) >= last_version
     assert steps == pytest.approx([0.01] * len(steps), rel=0.01)

@@ -5,7 +5,7 @@ from collections import Counter
 from lomara.aggregator.tickets import SumKey, Ticket
 from lomara.protocol.clock import ClusterClock
 from lomara.protocol.link import HOLD_FRACTION
-from lomara.protocol.values import BYTES_PER_MEGABIT
+from lomara.protocol.values import BYTES_PER_MEGABIT, parse_lease_id
 
 NODE_HOLD_SECONDS = 15.0  # Cluster seconds.
 # Real time. A generous estimate of how long a sum takes to add up, and then to store and commit.
@@ -36,6 +36,7 @@ class FlushRule:
         self._max_hold_seconds = max_hold_seconds
         self._expected: dict[str, tuple[SumKey, float]] = {}  # With the deadline, by lease ID.
         self._expected_counts: Counter[SumKey] = Counter()
+        self._box_leases: dict[tuple[SumKey, str], str] = {}  # The expected lease of each box.
         self._due_times: dict[str, float] = {}  # The latest that a ticket has named, by job.
 
     def expect_update(self, ticket: Ticket) -> None:
@@ -43,7 +44,12 @@ class FlushRule:
         if ticket.due_time > self._due_times.get(ticket.job, 0.0):
             self._due_times[ticket.job] = ticket.due_time
         if ticket.train and ticket.lease not in self._expected:
-            self._expected[ticket.lease] = (key := ticket.sum_key, ticket.deadline)
+            key, box = ticket.sum_key, parse_lease_id(ticket.lease)[0]
+            # A box has one lease of a job at a time, so its earlier one has ended.
+            if earlier_lease_id := self._box_leases.get((key, box)):
+                self.forget_update(earlier_lease_id)
+            self._box_leases[key, box] = ticket.lease
+            self._expected[ticket.lease] = (key, ticket.deadline)
             self._expected_counts[key] += 1
 
     def forget_update(self, lease_id: str) -> SumKey | None:
@@ -51,6 +57,7 @@ class FlushRule:
         if lease_id not in self._expected:
             return None
         key, _ = self._expected.pop(lease_id)
+        del self._box_leases[key, parse_lease_id(lease_id)[0]]
         self._expected_counts[key] -= 1
         if not self._expected_counts[key]:
             del self._expected_counts[key]
