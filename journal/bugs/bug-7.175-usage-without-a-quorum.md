@@ -6,6 +6,7 @@
 - **Fix:** Two measurements bound each other. When a leader moves the wall-clock time forward, each lease that holds its slots records that step. At the release, the step counts as far as the box's timings exceed the leader's own measurement. Without timings, it counts if a later Hello listed the lease as running. The lease's deadline limits the total.
 - **Rejected:** The wall clocks alone would charge clock errors, and the whole outage for a lease that ended during it. The box's timings alone would let any box charge a tenant without bound. Advancing cluster time by the wall clock would let a wrong clock expire leases.
 - **Wrong guess:** That the box's timings lack the time for which it waited for the cluster. `train_seconds` does, but the three phases together cover the lease.
-- **Limit:** A release is dropped while its box is disconnected, and a Hello has no times. So a lease that ends then counts none of the outage, as for a box that vanished. A step under 2 s is committed only once such steps add up to that.
-- **A wrong test:** It took `online_box_count` for proof of the reconnection, which a killed worker's session also satisfies. One run counted 0.7 of 11.1 s, as that limit predicts. The test now waits for the box's Welcome, and the limit has an expected failure.
-- **Tests:** `core/test_usage.py::test_lease_that_trains_through_a_loss_of_the_quorum_is_counted_in_full` and the two after it; `faults/test_usage_outage.py` on real processes.
+- **A lease that ends before its box reconnects** counted 0.7 of 8.1 s, because its release was dropped. A release can also be lost after it was written, with its worker's session, so a queue of unsent messages would not do. The box now repeats its last releases in its Hello. It needs no acknowledgment: capacity is reused only after a release, so at most as many as the box can hold are outstanding. Their timings also count the time for which a box was cut off, without any outage. Without timings, an upload counts the whole outage, since a worker without a leader takes no new one.
+- **Limit:** Without timings, a lease that fails while its box is disconnected counts none of the outage, as for a box that vanished. A step under 2 s is committed only once such steps add up to that.
+- **A wrong test:** It took `online_box_count` for proof of the reconnection, which a killed worker's session also satisfies. One run counted 0.7 of 11.1 s, as that limit predicts. The test now waits for the box's Welcome, and another ends its lease during the outage.
+- **Tests:** `core/test_usage.py::test_lease_that_trains_through_a_loss_of_the_quorum_is_counted_in_full` and the three after it; `faults/test_usage_outage.py` on real processes.

@@ -20,9 +20,10 @@ from lomara.protocol.box import Capacity, Hello, PrivacyRules, Release
 START_TIME = datetime(2026, 12, 31, 23, 58, tzinfo=UTC).timestamp()
 
 
-def join_box(scenario, box, site="site", running=(), uploaded=(), **keys):
+def join_box(scenario, box, site="site", running=(), uploaded=(), releases=(), **keys):
     capacity = Capacity(2, 4.0, 10.0, 50.0, ("data",), ("trainer",), None, 1, **keys)
-    scenario.report(link.BoxJoined(1, Hello(1, box, site, capacity, list(running), list(uploaded))))
+    hello = Hello(1, box, site, capacity, list(running), list(uploaded), releases)
+    scenario.report(link.BoxJoined(1, hello))
 
 
 @pytest.fixture
@@ -128,7 +129,6 @@ def test_outage_counts_as_far_as_both_the_box_and_the_wall_clock_show_it(
     assert get_usage(scenario.state) == {("2026-12", "site"): (expected_seconds, 0, 100, 100)}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="7.175")
 def test_lease_that_uploads_before_its_box_reconnects_counts_the_outage(scenario):
     scenario.submit()
     lease = scenario.grant("a")
@@ -138,6 +138,27 @@ def test_lease_that_uploads_before_its_box_reconnects_counts_the_outage(scenario
     join_box(scenario, "a", uploaded=[lease])
 
     assert get_usage(scenario.state)["2026-12", "site"][0] == 45
+
+
+@pytest.mark.parametrize("outcome", ["uploaded", "failed"])
+@pytest.mark.parametrize(
+    ("outage_seconds", "box_seconds", "expected_seconds"),
+    [(30, 25, 25), (30, 1e6, 45), (30, 4, 10), (0, 13, 13), (0, 1e6, 15)],
+)
+def test_lease_that_ends_while_its_box_is_offline_counts_by_its_repeated_release(
+    scenario, outcome, outage_seconds, box_seconds, expected_seconds
+):
+    scenario.submit()
+    lease = scenario.grant("a")
+    scenario.advance(10)
+    scenario.report(link.BoxLeft("a", 1, 0.0))
+    scenario.apply(commands.SetWallTime(scenario.state.wall_time + outage_seconds))
+    scenario.advance(5)
+    release = Release(lease, outcome, download_seconds=1, train_seconds=box_seconds - 1)
+    for _ in range(2):
+        join_box(scenario, "a", uploaded=[lease] * (outcome == "uploaded"), releases=(release,))
+
+    assert get_usage(scenario.state) == {("2026-12", "site"): (expected_seconds, 0, 0, 100)}
 
 
 def test_outage_counts_no_time_beyond_the_deadline(scenario):

@@ -89,6 +89,8 @@ class Box:
         self._deferred_messages: list[BoxMessage] = []  # Produced between Hello and Welcome.
         self._leases: dict[str, Lease] = {}
         self._recent_lease_ids: deque[str] = deque(maxlen=_RECENT_LEASE_COUNT)
+        self._recent_releases: deque[Release] = deque()  # To repeat in the next Hello.
+        self._are_releases_accepted = False  # As in the latest Welcome.
         self._is_draining = False
         self._displacement_count = 0
         self._is_standby = False  # Its next connection must not displace another.
@@ -223,6 +225,8 @@ class Box:
         hello = Hello(
             PROTOCOL_VERSION, self.name, self.site, self.capacity, list(self._leases), uploaded
         )
+        if self._are_releases_accepted and self._host.reports_timings:
+            hello.releases = tuple(self._recent_releases)
         self._write_message(connection, hello)
         # A Welcome is slow when many boxes join. Giving up would add to the leader's backlog, so
         # the box waits as long as the worker answers heartbeats.
@@ -239,6 +243,8 @@ class Box:
         self._context.clock = self._host.clock = clock
         self._context.home_bulk_address = welcome.bulk_address
         self._context.accepts_member_sample_counts = welcome.accepts_member_sample_counts
+        self._are_releases_accepted = welcome.accepts_releases
+        self._recent_releases = deque(x for x in self._recent_releases if x not in hello.releases)
         self.connected.set()
         self.disconnect_reason = ""
         logger.info("connected", extra={"worker": address})
@@ -355,13 +361,22 @@ class Box:
         if lease.outcome != "vanished":
             timings = lease.phase_seconds if self._host.reports_timings else []
             seconds = (round(value, 3) for value in timings)
-            self._send_message(Release(lease_id, lease.outcome, lease.error_type, *seconds))
+            release = Release(lease_id, lease.outcome, lease.error_type, *seconds)
+            self._retain_release(release)
+            self._send_message(release)
         if lease.work is None:
             return
         if not lease.is_body_sent:  # Otherwise it may be acknowledged, whatever the outcome is.
             lease.work.close(is_acknowledged=False)
             return
         self._unanswered.add_update(lease_id, lease.work.close, lease)
+
+    def _retain_release(self, release: Release) -> None:
+        """The cluster reuses capacity only after its release, so it has every earlier one."""
+        self._recent_releases.append(release)
+        max_count = self.capacity.slot_count + self.capacity.max_suspended_leases
+        while len(self._recent_releases) > max_count:
+            self._recent_releases.popleft()
 
     async def _stop_leases(self, lease_ids: list[str], outcome: Outcome) -> None:
         if leases := [self._leases[key] for key in lease_ids if key in self._leases]:

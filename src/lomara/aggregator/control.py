@@ -210,6 +210,7 @@ class ControlService:
                 self._gateways.get(connection.site),
                 is_multiplexed=True,
                 accepts_member_sample_counts=True,
+                accepts_releases=True,
             )
         )
 

@@ -30,6 +30,7 @@ from lomara.protocol.values import (
 PROTOCOL_VERSION = 1
 CONTROL_PATH = "/v1/control"
 MAX_UNANSWERED_COUNT = 1024
+MAX_HELD_COUNT = 128  # Of the leases that run or are suspended on one box.
 # Of the error_type of an uploaded update that lacks a member, because its training failed.
 MEMBER_ERROR_PREFIX = "train."
 
@@ -100,25 +101,6 @@ class Message(Struct, tag_field="type", gc=False):
     """A control message. One WebSocket message holds one."""
 
 
-class Hello(Message, tag="hello", forbid_unknown_fields=True):
-    """The first message of every connection."""
-
-    protocol_version: int
-    box: Name
-    site: Name
-    capacity: Capacity
-    # Leases that run or are suspended on the box now. The coordinator releases every other lease.
-    running: Annotated[list[LeaseId], Meta(max_length=128)]
-    # Leases that were uploaded completely and have neither receipt nor rejection yet.
-    uploaded: Annotated[list[LeaseId], Meta(max_length=MAX_UNANSWERED_COUNT)]
-
-
-class Heartbeat(Message, tag="heartbeat", omit_defaults=True):
-    """Sent by the box every heartbeat_seconds, and echoed by the worker."""
-
-    gateways: SiteGateways | None = None  # From a worker, when they have changed.
-
-
 class Release(Message, tag="release", forbid_unknown_fields=True):
     """The lease's capacity is free. Sent once for every grant, also a refused one."""
 
@@ -128,6 +110,32 @@ class Release(Message, tag="release", forbid_unknown_fields=True):
     download_seconds: NonNegativeFloat = 0.0
     train_seconds: NonNegativeFloat = 0.0
     upload_seconds: NonNegativeFloat = 0.0
+
+    @property
+    def active_seconds(self) -> float:
+        """The lease's duration without suspensions, or 0 if the site withholds timings."""
+        return self.download_seconds + self.train_seconds + self.upload_seconds
+
+
+class Hello(Message, tag="hello", forbid_unknown_fields=True, omit_defaults=True):
+    """The first message of every connection."""
+
+    protocol_version: int
+    box: Name
+    site: Name
+    capacity: Capacity
+    # Leases that run or are suspended on the box now. The coordinator releases every other lease.
+    running: Annotated[list[LeaseId], Meta(max_length=MAX_HELD_COUNT)]
+    # Leases that were uploaded completely and have neither receipt nor rejection yet.
+    uploaded: Annotated[list[LeaseId], Meta(max_length=MAX_UNANSWERED_COUNT)]
+    # The last ones, which a lost connection may have dropped. Only their timings are used.
+    releases: Annotated[tuple[Release, ...], Meta(max_length=MAX_HELD_COUNT)] = ()
+
+
+class Heartbeat(Message, tag="heartbeat", omit_defaults=True):
+    """Sent by the box every heartbeat_seconds, and echoed by the worker."""
+
+    gateways: SiteGateways | None = None  # From a worker, when they have changed.
 
 
 class Evaluation(Message, tag="evaluation", forbid_unknown_fields=True, omit_defaults=True):
@@ -160,6 +168,7 @@ class Welcome(Message, tag="welcome"):
     # This connection can carry channels to bulk_address, and the answers to uploads there.
     is_multiplexed: bool = False
     accepts_member_sample_counts: bool = False  # A worker of an earlier release refuses the field.
+    accepts_releases: bool = False  # Likewise, for Hello.releases.
 
 
 class Grant(Message, tag="grant"):

@@ -1,5 +1,7 @@
 """Worker sessions and the box connections that they carry."""
 
+from msgspec.structs import replace
+
 from lomara.core.boxes.receipts import archive_receipts
 from lomara.core.boxes.site_rules import set_declared_capacity
 from lomara.core.commands import EnrolBox
@@ -16,7 +18,8 @@ from lomara.core.leases.lifecycle import (
     stop_lease,
 )
 from lomara.core.state import Box, ClusterState, Job, Lease, Worker
-from lomara.protocol.box import Release
+from lomara.core.tasks.usage import record_disconnected_time
+from lomara.protocol.box import LeaseOutcome, Release
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.link import BoxJoined, BoxLeft, DisconnectBox, WelcomeBox, WorkerInfo
 
@@ -96,14 +99,18 @@ def join_box(context: Context, worker: Worker, report: BoxJoined) -> None:
         box.worker = None
 
     resumed = []
+    releases = {release.lease: release for release in hello.releases}
     for lease in list(box.leases.values()):
-        if lease.outage and lease.id in hello.running:
+        # A worker without a leader takes no new upload, so an upload also follows the outage.
+        if lease.outage and (lease.id in hello.running or lease.id in hello.uploaded):
             lease.outage.outlasted_seconds = lease.outage.seconds
+        if (release := releases.get(lease.id)) and lease.holding:
+            record_disconnected_time(state, lease, release)
         if lease.id in hello.uploaded:
             if lease.holding:
                 # A restarted agent also lists the uploads that it did not complete.
                 lease.is_upload_unconfirmed = lease.decision != "acknowledged" and not lease.sum_id
-            release_lease(context, lease, Release(lease.id, "uploaded"))
+            release_lease(context, lease, _create_release(lease, "uploaded", release))
         elif not (lease.holding or lease.id in hello.running):
             if not lease.sum_id:  # The box has forgotten the upload, so it will send no Resolve.
                 decide_lease(context, lease, "lease_ended")
@@ -112,7 +119,7 @@ def join_box(context: Context, worker: Worker, report: BoxJoined) -> None:
             or lease.decision == "rejected"
             or not get_lease_jobs(state, lease)  # Its task was deleted.
         ):
-            _drop_lease(context, lease)
+            _drop_lease(context, lease, release)
         elif lease.holding and not lease.running:
             start_lease(context, lease)
             resumed.append(lease)
@@ -175,10 +182,17 @@ def _exceeds_declaration(box: Box, lease: Lease) -> bool:
     return not has_free_capacity(box, 0, 0.0, 0.0)
 
 
-def _drop_lease(context: Context, lease: Lease) -> None:
+def _drop_lease(context: Context, lease: Lease, repeated_release: Release | None = None) -> None:
     """End a lease that a joining box does not run, or stops on its Welcome."""
     stop_lease(context, lease, "vanished", context.state.time)
-    release_lease(context, lease, Release(lease.id, "revoked"))
+    release_lease(context, lease, _create_release(lease, "revoked", repeated_release))
+
+
+def _create_release(lease: Lease, outcome: LeaseOutcome, repeated: Release | None) -> Release:
+    """A Hello's lists decide the outcome, and a release that it repeats adds the timings."""
+    if repeated is None:
+        return Release(lease.id, outcome)
+    return replace(repeated, outcome=outcome, error_type=None)
 
 
 def leave_box(context: Context, worker: Worker, report: BoxLeft) -> None:

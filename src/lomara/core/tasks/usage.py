@@ -55,16 +55,27 @@ def _get_outage_seconds(lease: Lease, release: Release) -> float:
     if lease.outage is None:
         return 0.0
     seconds = lease.outage.outlasted_seconds
-    if box_seconds := release.download_seconds + release.train_seconds + release.upload_seconds:
-        seconds = min(lease.outage.seconds, box_seconds - lease.active_seconds)
+    if release.active_seconds:
+        seconds = min(lease.outage.seconds, release.active_seconds - lease.active_seconds)
     return max(0.0, min(seconds, lease.deadline - lease.start_time - lease.active_seconds))
+
+
+def _get_active_seconds(lease: Lease, time: float) -> float:
+    if lease.suspended and lease.change_time is not None:
+        time = min(time, lease.change_time)
+    return max(0.0, time - lease.start_time - lease.suspended_seconds)
+
+
+def record_disconnected_time(state: ClusterState, lease: Lease, release: Release) -> None:
+    """Add the time for which a lease ran after its box went offline, by the box's timings."""
+    if lease.decision != "rejected":
+        max_seconds = _get_active_seconds(lease, min(state.time, lease.deadline))
+        lease.active_seconds = max(lease.active_seconds, min(release.active_seconds, max_seconds))
 
 
 def record_stop(state: ClusterState, lease: Lease, reason: StopReason, time: float) -> None:
     """A lease that resumes after its box's reconnection stops again, and the later stop holds."""
-    if lease.suspended and lease.change_time is not None:
-        time = min(time, lease.change_time)
-    lease.active_seconds = max(0.0, time - lease.start_time - lease.suspended_seconds)
+    lease.active_seconds = _get_active_seconds(lease, time)
     if reason == "revoked":
         tasks = state.find_tasks(lease.task_keys)
         lease.is_forfeited = any(task.status != "cancelled" for task in tasks)
