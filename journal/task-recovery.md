@@ -20,6 +20,7 @@ No rule can tell a lost disk from one that is switched off, so the cluster only 
 | What is replicated? | A flag on each job; the live nodes; the blob IDs | The IDs. A flag needs a rule for each split, publication and bundle, and says nothing about an older version's evaluation. The nodes alone allow no quick test that nothing is unreadable. |
 | Which updates are lost? | The round; the lost sums | The sums. Each now records its update count and weight. An earlier release's sums lack those, and are kept or lost together. |
 | What becomes of a sealed round? | Publish its remainder; reopen it | It joins the open round under a new ID. The remainder may be under `min_updates`, and workers' subtotals include the lost sums. |
+| What weight has an update of the round after it? | The one from its receipt; that of the version which publishes it | The second. The first version of this design kept the weights, which were 18 to 29% below the documented formula. Each such sum has one base version, since only the next version's round is compacted, so one new factor corrects it. For the same reason `fedavgm`'s mean staleness is now stored at the publication, and not at a seal that may be undone. |
 | How does an older model become the base? | Reuse the numbers; train it under the lost version's number; publish it again | Publish it again. The first changes versions. With the second, `latest` cannot be pulled, and a version is no longer its predecessor plus its manifest. |
 | Members with different latest readable versions? | The latest common one; each head with the newest trunk; a split | A split. There may be no common version, and a head does not fit another version's trunk. |
 | Are running leases revoked? | All; none; those that cannot download | The last, after 15 to 30 s, which outlasts a node's restart. The other leases' updates survive a recovery. |

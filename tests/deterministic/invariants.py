@@ -87,9 +87,7 @@ def _validate_staleness(state: ClusterState, job: Job) -> None:
     for index, current in enumerate(filter(None, (job.sealed_round, job.open_round))):
         for entry in current.entries:
             assert 0 <= entry.base_version <= latest_version
-            # A recovery or restore joins both rounds, and each entry keeps its staleness.
-            previous_version = entry.base_version + entry.staleness
-            assert latest_version + index <= previous_version <= latest_version + 1
+            assert entry.base_version + entry.staleness == latest_version + index
 
 
 def _validate_references(state: ClusterState) -> None:

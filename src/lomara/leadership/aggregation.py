@@ -7,7 +7,7 @@ from dataclasses import dataclass, field
 
 from lomara.core.blobs import get_blob
 from lomara.core.jobs.members import create_head_rules, get_optimizer
-from lomara.core.rounds.learning_rates import set_default_learning_rate
+from lomara.core.rounds.learning_rates import compute_recent_staleness, set_default_learning_rate
 from lomara.core.rounds.statistics import plan_statistics
 from lomara.core.state import ClusterState, Job, Round, Worker
 from lomara.core.tasks.privacy import compute_noise_deviation
@@ -280,6 +280,7 @@ class AggregationDispatcher:
         sealed, state_id = job.sealed_round, job.optimizer_state_id
         assert sealed is not None
         optimizer, variance_tensors = get_optimizer(self._state, job)
+        staleness = compute_recent_staleness(optimizer, job.recent_staleness, sealed.entries)
         manifest = {
             "format_version": MANIFEST_FORMAT_VERSION,
             "total_weight": sealed.total_weight,
@@ -295,7 +296,7 @@ class AggregationDispatcher:
         return AggregateRound(
             inputs=self._create_inputs(job, sealed),
             total_weight=sealed.total_weight,
-            optimizer=set_default_learning_rate(optimizer, job.recent_staleness),
+            optimizer=set_default_learning_rate(optimizer, staleness),
             optimizer_state=get_blob(self._state, state_id) if state_id else None,
             optimizer_members=job.optimizer_members,
             manifest=first_manifest,

@@ -5,12 +5,10 @@ from itertools import chain
 
 from msgspec.structs import replace
 
+from lomara.core.rounds.staleness import compute_undiscounted_weight
 from lomara.core.state import ClusterState, Job, ManifestEntry, Round, Task
 from lomara.protocol.link import HeadRules, MemberWeight, Update
 from lomara.protocol.tasks import OptimizerSpec, TaskSpec
-
-# The discount is not normalized away, so a round of stale updates takes a shorter step.
-STALENESS_EXPONENT = 0.5
 
 
 def list_buffer_tensors(spec: TaskSpec, tasks: Sequence[Task]) -> tuple[str, ...]:
@@ -45,7 +43,7 @@ def compute_head_total_weight(sealed: Round, task: str) -> float:
         if member := find_member_weight(entry, task):
             total_weight += member.weight
         else:
-            total_weight += round(entry.weight * (1.0 + entry.staleness) ** STALENESS_EXPONENT)
+            total_weight += compute_undiscounted_weight(entry)
     return total_weight or sealed.total_weight
 
 

@@ -4,6 +4,7 @@ from lomara.core.blobs import add_blob, discard_blobs, is_referenceable, release
 from lomara.core.context import Context
 from lomara.core.jobs.demand import finish_if_complete, refresh_demand
 from lomara.core.jobs.families import record_affinity
+from lomara.core.rounds.learning_rates import compute_recent_staleness
 from lomara.core.rounds.sealing import advance_round
 from lomara.core.state import ClusterState, Job, Round, RoundSummary, Task, Version
 from lomara.core.tasks.changes import apply_due_changes
@@ -64,6 +65,9 @@ def publish_round(context: Context, report: RoundAggregated) -> None:
     optimizer_state = report.optimizer_state
     job.optimizer_state_id = add_blob(state, optimizer_state) if optimizer_state else None
     job.optimizer_members = job.members
+    job.recent_staleness = compute_recent_staleness(
+        job.spec.optimizer, job.recent_staleness, sealed.entries
+    )
     job.stored_base_versions = report.stored_base_versions or ()
     job.may_have_statistics = report.stored_base_versions is not None
     for blob_id in replaced_ids:

@@ -15,7 +15,6 @@ from lomara.core.leases.lifecycle import (
     revoke_lease,
 )
 from lomara.core.leases.shared import must_await_shared_lease
-from lomara.core.rounds.learning_rates import compute_recent_staleness
 from lomara.core.state import ClusterState, Job, Lease, Round, Sum
 from lomara.core.updates.empty import review_refused_boxes
 from lomara.core.updates.unacknowledged import is_minimum_uploaded
@@ -80,9 +79,6 @@ def advance_round(context: Context, job: Job) -> None:
 
 def seal_round(context: Context, job: Job) -> None:
     job.sealed_round, job.open_round = job.open_round, create_round(context.state)
-    job.recent_staleness = compute_recent_staleness(
-        job.spec.optimizer, job.recent_staleness, job.sealed_round.entries
-    )
     revoke_unusable_leases(context, job)
     refresh_demand(context, job, changed=True)
 
@@ -188,7 +184,8 @@ def _abort_round(context: Context, job: Job) -> None:
 def compact_sums(context: Context, report: SumsCompacted) -> None:
     """Replace a prefix of an open round's sums with their total.
 
-    A sealed round is left alone, because an aggregation may be reading its sums.
+    A sealed round is left alone, because an aggregation may be reading its sums. So is the round
+    after it, whose discounts a recovery may still change.
     """
     state = context.state
     job = next((job for job in state.jobs.values() if job.open_round.id == report.round_id), None)
@@ -196,6 +193,7 @@ def compact_sums(context: Context, report: SumsCompacted) -> None:
     replaced = [item for item in sums if item.end_index <= report.end_index]
     if (
         job is None
+        or job.sealed_round is not None
         or len(replaced) < 2
         or replaced[-1].end_index != report.end_index
         or not is_referenceable(state, report.blob)

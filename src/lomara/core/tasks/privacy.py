@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from lomara.core.context import Context
 from lomara.core.jobs.demand import refresh_demand
+from lomara.core.rounds.staleness import decrement_staleness
 from lomara.core.state import ClusterState, Job, Round
 from lomara.protocol.tasks import PrivacyBudget
 from lomara.protocol.values import parse_lease_id
@@ -41,6 +42,7 @@ def exhaust_budgets(context: Context) -> None:
             task.status = "finished"
         if job.sealed_round is not None:
             # A second aggregation would publish the same sum with other noise.
+            decrement_staleness(job.open_round)
             _prepend_round(job.open_round, job.sealed_round)
             job.sealed_round = None
         refresh_demand(context, job, changed=True)

@@ -19,6 +19,7 @@ from lomara.core.jobs.splits import record_split
 from lomara.core.leases.lifecycle import get_job_leases, revoke_lease
 from lomara.core.rounds.publication import append_version
 from lomara.core.rounds.sealing import advance_round, create_round
+from lomara.core.rounds.staleness import decrement_staleness
 from lomara.core.state import ClusterState, Job, ManifestEntry, Round, Sum, Task, Version
 from lomara.core.tasks.changes import apply_due_changes
 from lomara.core.tasks.lost_history import LostHistory, discard_lost_history, find_lost_history
@@ -242,6 +243,8 @@ def _rebuild_round(context: Context, job: Job, *, keeps_readable_sums: bool) -> 
     """
     state, previous_rounds = context.state, list_pending_rounds(job)
     readmit_refused_boxes(job)
+    if job.sealed_round is not None:
+        decrement_staleness(job.open_round)
     rebuilt = create_round(state)
     for part in _list_parts(job):
         if keeps_readable_sums and not _is_part_lost(state, part):

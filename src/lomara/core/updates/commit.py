@@ -3,7 +3,7 @@
 from lomara.core.blobs import add_blob, discard_blobs, is_referenceable
 from lomara.core.context import Context
 from lomara.core.jobs.demand import get_latest_version, get_open_version
-from lomara.core.jobs.members import STALENESS_EXPONENT, record_empty_members
+from lomara.core.jobs.members import record_empty_members
 from lomara.core.leases.lifecycle import (
     count_error,
     decide_lease,
@@ -15,6 +15,7 @@ from lomara.core.leases.lifecycle import (
     revoke_lease,
 )
 from lomara.core.rounds.sealing import advance_round
+from lomara.core.rounds.staleness import compute_discount
 from lomara.core.state import ClusterState, Job, Lease, ManifestEntry, Round, Sum
 from lomara.core.tasks.error_counts import record_error
 from lomara.core.tasks.records import get_lease_record, record_update
@@ -139,7 +140,7 @@ def _add_sum(state: ClusterState, job: Job, report: SumStored, leases: list[Leas
     current = job.open_round
     base_version = get_base_version(leases[0])
     staleness = get_open_version(state, job) - 1 - base_version
-    scale = (1.0 + staleness) ** -STALENESS_EXPONENT
+    scale = compute_discount(staleness)
     index = current.sums[-1].end_index if current.sums else 0
     item = Sum(
         add_blob(state, report.blob), index, index + 1, scale, _get_source_members(job, leases[0])
