@@ -13,6 +13,8 @@ from lomara.core.evaluations.state import (
     PendingEvaluation,
     ReservedMean,
 )
+from lomara.core.leases import states
+from lomara.core.leases.states import CapacityState, ResultState
 from lomara.core.site_state import Bundle, TaskRecord
 from lomara.core.updates.norm_sample import NormSample
 from lomara.protocol.api import DominantBox, ErrorSource, Split, TaskChange
@@ -64,11 +66,8 @@ class Lease(Record):
     upload_bytes: int
     train: bool  # Otherwise it evaluates one version of one task.
     measure_affinity: bool
-    holding: bool = True  # It holds capacity on the box until the box confirms a release.
-    running: bool = True  # It is holding, not revoked, and its box is online.
-    decision: Literal["open", "acknowledged", "rejected"] = "open"
-    # It takes none of the box's slots, compute or uplink. `holding` and `running` stay true.
-    suspended: bool = False
+    capacity_state: CapacityState = "running"  # Only apply_capacity_event changes it.
+    result_state: ResultState = "open"  # Only apply_result_event changes it.
     suspended_seconds: float = 0.0  # In the suspensions that have ended.
     change_time: float | None = None  # When it was last suspended or given another slice.
     task_ids: tuple[str, ...] = ()  # One per task. Empty in a lease stored without them.
@@ -76,14 +75,44 @@ class Lease(Record):
     sum_id: str = ""  # Of the sum for which a gateway has reserved its update.
     active_seconds: float = 0.0  # From its start to its last stop, without suspensions.
     is_forfeited: bool = False  # That stop makes its time count as revoked.
-    is_upload_unconfirmed: bool = False  # Only a Hello reported it, so usage lacks its bytes.
     serial: str = ""  # Of the certificate that it was granted to.
     outage: OutageTime | None = None
+
+    def apply_capacity_event(self, event: states.CapacityEvent) -> None:
+        try:
+            self.capacity_state = states.CAPACITY_TRANSITIONS[self.capacity_state][event]
+        except KeyError:
+            raise states.InvalidTransitionError(self.id, self.capacity_state, event) from None
+
+    def apply_result_event(self, event: states.ResultEvent) -> None:
+        try:
+            self.result_state = states.RESULT_TRANSITIONS[self.result_state][event]
+        except KeyError:
+            raise states.InvalidTransitionError(self.id, self.result_state, event) from None
+
+    @property
+    def holding(self) -> bool:
+        """Whether its box has yet to confirm its release."""
+        return self.capacity_state != "released"
+
+    @property
+    def running(self) -> bool:
+        """Whether it counts toward its task, which a suspended lease does too."""
+        return self.capacity_state in states.RUNNING_STATES
+
+    @property
+    def suspended(self) -> bool:
+        return self.capacity_state in states.SUSPENDED_STATES
+
+    @property
+    def decision(self) -> ResultState:
+        """Its result_state, with every undecided one as "open"."""
+        return self.result_state if self.result_state in states.DECIDED_STATES else "open"
 
     @property
     def is_interruptible(self) -> bool:
         """Whether its box may still be working, so that a revocation frees something."""
-        return self.holding and not self.sum_id
+        return self.capacity_state != "released" and not self.sum_id
 
     @property
     def task_keys(self) -> tuple[TaskKey, ...]:

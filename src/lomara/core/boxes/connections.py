@@ -13,8 +13,8 @@ from lomara.core.leases.lifecycle import (
     list_sibling_jobs,
     recompute_free_capacity,
     release_lease,
+    restart_lease,
     revoke_lease,
-    start_lease,
     stop_lease,
 )
 from lomara.core.state import Box, ClusterState, Job, Lease, Worker
@@ -107,10 +107,9 @@ def join_box(context: Context, worker: Worker, report: BoxJoined) -> None:
         if (release := releases.get(lease.id)) and lease.holding:
             record_disconnected_time(state, lease, release)
         if lease.id in hello.uploaded:
-            if lease.holding:
-                # A restarted agent also lists the uploads that it did not complete.
-                lease.is_upload_unconfirmed = lease.decision != "acknowledged" and not lease.sum_id
-            release_lease(context, lease, _create_release(lease, "uploaded", release))
+            # A restarted agent also lists the uploads that it did not complete.
+            is_confirmed = lease.result_state == "acknowledged" or bool(lease.sum_id)
+            release_lease(context, lease, _create_release(lease, "uploaded", release), is_confirmed)
         elif not (lease.holding or lease.id in hello.running):
             if not lease.sum_id:  # The box has forgotten the upload, so it will send no Resolve.
                 decide_lease(context, lease, "lease_ended")
@@ -121,7 +120,7 @@ def join_box(context: Context, worker: Worker, report: BoxJoined) -> None:
         ):
             _drop_lease(context, lease, release)
         elif lease.holding and not lease.running:
-            start_lease(context, lease)
+            restart_lease(context, lease)
             resumed.append(lease)
 
     box.site, box.serial = hello.site, report.serial

@@ -1,9 +1,4 @@
-"""The life cycle of a lease.
-
-Two things end independently: the capacity that a lease holds, which only its box releases, and
-the decision on its result, which only the state machine makes. The lease is removed after both.
-The result is an update, or else an evaluation.
-"""
+"""The life cycle of a lease, whose result is an update or else an evaluation. See states.py."""
 
 from collections.abc import Iterator
 
@@ -15,12 +10,13 @@ from lomara.core.evaluations.means import can_be_leased
 from lomara.core.evaluations.retries import record_missing_result
 from lomara.core.evaluations.state import VersionKey
 from lomara.core.jobs.demand import get_latest_version
+from lomara.core.leases.states import DECIDED_STATES, RUNNING_STATES, SLICE_STATES
 from lomara.core.observer import StopReason
 from lomara.core.state import CAPACITY_TOLERANCE, Box, ClusterState, Job, Lease, Task
 from lomara.core.tasks.error_counts import record_error
 from lomara.core.tasks.records import record_lease
 from lomara.core.tasks.retention import get_version
-from lomara.core.tasks.usage import confirm_upload, record_stop, record_usage
+from lomara.core.tasks.usage import record_stop, record_upload_bytes, record_usage
 from lomara.core.updates.limits import record_empty_box, record_failed_lease, record_training_grant
 from lomara.protocol.box import Receipt, Rejection, Release
 from lomara.protocol.eligibility import is_job_offered
@@ -134,7 +130,7 @@ def grant_lease(context: Context, grant: GrantLease) -> Lease:
         record_training_grant(job, lease, grant.eligible_box_count)
     retain_blob(state, lease.model_id)
     state.workers[lease.upload_worker].reserved_bytes += lease.upload_bytes
-    start_lease(context, lease)
+    _count_start(context, lease)
     return lease
 
 
@@ -194,15 +190,20 @@ def recompute_free_capacity(box: Box) -> None:
     capacity = box.capacity
     slots, compute, uplink = capacity.slot_count, capacity.compute_units, capacity.uplink_mbps
     for lease in box.leases.values():
-        if lease.holding and not lease.suspended:
+        if lease.capacity_state in SLICE_STATES:
             slots -= lease.slot_count
             compute -= lease.compute_units
             uplink -= lease.uplink_mbps
     box.free_slot_count, box.free_compute_units, box.free_uplink_mbps = slots, compute, uplink
 
 
-def start_lease(context: Context, lease: Lease) -> None:
-    lease.running = True
+def restart_lease(context: Context, lease: Lease) -> None:
+    """Count a stopped lease again, because its box has reconnected with it."""
+    lease.apply_capacity_event("reconnect")
+    _count_start(context, lease)
+
+
+def _count_start(context: Context, lease: Lease) -> None:
     _add_running_count(context.state, lease, 1)
     context.observer.on_lease_started(lease)
 
@@ -210,12 +211,12 @@ def start_lease(context: Context, lease: Lease) -> None:
 def stop_lease(
     context: Context, lease: Lease, reason: StopReason, time: float, release: Release | None = None
 ) -> None:
-    if lease.running:
-        lease.running = False
+    if lease.capacity_state in RUNNING_STATES:
+        lease.apply_capacity_event("stop")
         record_stop(context.state, lease, reason, time)
         _add_running_count(context.state, lease, -1)
         context.observer.on_lease_stopped(lease, reason, time, release)
-        if lease.train and lease.decision == "open" and reason in ("failed", "refused", "expired"):
+        if reason in ("failed", "refused", "expired") and lease.train and lease.decision == "open":
             for job in get_lease_jobs(context.state, lease):
                 record_failed_lease(context, job, lease.box)
 
@@ -240,29 +241,34 @@ def _add_running_count(state: ClusterState, lease: Lease, increment: int) -> Non
             state.tasks[task].running_count += increment
 
 
-def release_lease(context: Context, lease: Lease, release: Release) -> None:
+def release_lease(
+    context: Context, lease: Lease, release: Release, is_upload_confirmed: bool = True
+) -> None:
     """Free the lease's capacity, on its box's confirmation."""
-    if not lease.holding:
+    if lease.capacity_state == "released":
         return
     state = context.state
     box = state.boxes[lease.box]
-    lease.holding = False
-    recompute_free_capacity(box)
     stop_lease(context, lease, release.outcome, state.time, release)
-    record_usage(state, lease, box.site, release)
-    if lease.decision == "open" and not lease.train:
+    lease.apply_capacity_event("release")
+    recompute_free_capacity(box)
+    record_usage(state, lease, box.site, release, is_upload_confirmed)
+    if not is_upload_confirmed and lease.result_state == "open":
+        lease.apply_result_event("claim")
+    is_open = lease.result_state not in DECIDED_STATES
+    if is_open and not lease.train:
         _abandon_evaluation(context, lease, _get_evaluation_error(release))
         return
     if release.outcome == "uploaded" and release.error_type:  # A merged member failed.
         count_error(state, lease, release.error_type)
-    if lease.decision == "open" and release.outcome != "uploaded" and not lease.sum_id:
+    if is_open and release.outcome != "uploaded" and not lease.sum_id:
         if release.outcome in ("failed", "refused", "expired"):
             count_error(state, lease, release.error_type or release.outcome)
         if release.error_type == "no_samples":
             for job in get_lease_jobs(state, lease):
                 record_empty_box(context, job, lease.box)
         decide_lease(context, lease, "lease_ended")
-    elif lease.decision != "open":
+    elif not is_open:
         _remove_lease(context, lease)
     else:
         context.observer.on_box_changed(box)
@@ -270,15 +276,14 @@ def release_lease(context: Context, lease: Lease, release: Release) -> None:
 
 def decide_lease(context: Context, lease: Lease, rejection_code: ErrorCode | None) -> None:
     """Acknowledge the open lease's update, or reject it with `rejection_code`."""
-    assert lease.decision == "open"
     state = context.state
-    lease.decision = "acknowledged" if rejection_code is None else "rejected"
+    if lease.result_state == "claimed" and rejection_code in (None, "invalid"):
+        record_upload_bytes(state, lease)
+    lease.apply_result_event("acknowledge" if rejection_code is None else "reject")
     record_answer(state, lease.id, rejection_code)
-    if rejection_code in (None, "invalid"):
-        confirm_upload(state, lease)
     _release_spool(state, lease)
     context.observer.on_lease_decided(lease)
-    if not lease.holding:
+    if lease.capacity_state == "released":
         _remove_lease(context, lease)
 
 

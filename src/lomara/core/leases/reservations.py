@@ -8,6 +8,7 @@ another sum with one of them still refuses this one.
 from lomara.core.context import Context
 from lomara.core.leases.lifecycle import find_lease, get_lease_jobs, move_lease
 from lomara.core.state import ClusterState, Lease
+from lomara.core.tasks.usage import record_upload_bytes
 from lomara.core.updates.commit import enforce_min_boxes
 from lomara.core.updates.unacknowledged import is_sum_premature
 from lomara.protocol.link import MembersReserved, ReserveMembers
@@ -32,6 +33,9 @@ def reserve_members(context: Context, worker_name: str, report: ReserveMembers) 
         if report.may_defer and _is_deferred(state, list(reservable.values())):
             return MembersReserved(report.sum_id, [], is_deferred=True)
         for lease in reservable.values():
+            if lease.result_state == "claimed":
+                record_upload_bytes(state, lease)
+            lease.apply_result_event("reserve")
             lease.sum_id = report.sum_id
     return MembersReserved(report.sum_id, [name for name in leases if name not in reservable])
 

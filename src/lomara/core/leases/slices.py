@@ -25,7 +25,8 @@ def change_slices(context: Context, command: ChangeSlices) -> None:
             continue
         if lease.suspended and lease.change_time is not None:
             lease.suspended_seconds += state.time - lease.change_time
-        lease.suspended, lease.change_time = not uplink_mbps, state.time
+        lease.apply_capacity_event("resume" if uplink_mbps else "suspend")
+        lease.change_time = state.time
         if uplink_mbps:
             lease.uplink_mbps = uplink_mbps
             resumed.append(lease)

@@ -10,6 +10,7 @@ from functools import lru_cache
 
 import numpy as np
 
+from lomara.core.leases.states import SLICE_STATES
 from lomara.core.observer import StopReason
 from lomara.core.site_state import Usage
 from lomara.core.state import ClusterState, Lease, OutageTime
@@ -44,7 +45,7 @@ def _list_active_leases(state: ClusterState) -> list[Lease]:
     # A lease from before a split is in several jobs.
     box_names = {key: box for job in state.jobs.values() for box, key in job.leases.items()}
     leases = (state.boxes[box].leases[key] for key, box in box_names.items())
-    return [lease for lease in leases if lease.holding and not lease.suspended]
+    return [lease for lease in leases if lease.capacity_state in SLICE_STATES]
 
 
 def _get_outage_seconds(lease: Lease, release: Release) -> float:
@@ -61,7 +62,7 @@ def _get_outage_seconds(lease: Lease, release: Release) -> float:
 
 
 def _get_active_seconds(lease: Lease, time: float) -> float:
-    if lease.suspended and lease.change_time is not None:
+    if lease.change_time is not None and lease.suspended:
         time = min(time, lease.change_time)
     return max(0.0, time - lease.start_time - lease.suspended_seconds)
 
@@ -85,22 +86,22 @@ def record_stop(state: ClusterState, lease: Lease, reason: StopReason, time: flo
         )
 
 
-def record_usage(state: ClusterState, lease: Lease, site: str, release: Release) -> None:
+def record_usage(
+    state: ClusterState, lease: Lease, site: str, release: Release, is_upload_confirmed: bool
+) -> None:
     if release.outcome == "refused":
         return
     is_uploaded = release.outcome == "uploaded" or lease.decision == "acknowledged"
     is_downloaded = is_uploaded or release.outcome == "evaluated" or release.download_seconds > 0
     slot_seconds = lease.slot_count * (lease.active_seconds + _get_outage_seconds(lease, release))
-    upload_bytes = lease.upload_bytes if is_uploaded and not lease.is_upload_unconfirmed else 0
+    upload_bytes = lease.upload_bytes if is_uploaded and is_upload_confirmed else 0
     download_bytes = state.blobs[lease.model_id].size if is_downloaded else 0
     _add_usage(state, lease, site, slot_seconds, upload_bytes, download_bytes)
 
 
-def confirm_upload(state: ClusterState, lease: Lease) -> None:
-    """Call when a worker has the lease's complete update."""
-    if lease.is_upload_unconfirmed:
-        lease.is_upload_unconfirmed = False
-        _add_usage(state, lease, state.boxes[lease.box].site, 0.0, lease.upload_bytes, 0)
+def record_upload_bytes(state: ClusterState, lease: Lease) -> None:
+    """Call when a worker has the complete update of a claimed lease."""
+    _add_usage(state, lease, state.boxes[lease.box].site, 0.0, lease.upload_bytes, 0)
 
 
 def _add_usage(

@@ -9,10 +9,16 @@ from typing import Any
 
 from msgspec import Struct
 
-from lomara.core.state import ClusterState, Job
+from lomara.core.state import ClusterState, Job, Lease
 from lomara.migration.frozen.core import state as frozen
 from lomara.migration.frozen.core.context import Context as FrozenContext
-from lomara.migration.steps import base_versions, best_versions, evaluation_leases, update_limits
+from lomara.migration.steps import (
+    base_versions,
+    best_versions,
+    evaluation_leases,
+    lease_states,
+    update_limits,
+)
 
 # Each changes the state of format 3, and may use that format's rules.
 PREPARATIONS: list[Callable[[FrozenContext], None]] = [
@@ -24,6 +30,8 @@ PREPARATIONS: list[Callable[[FrozenContext], None]] = [
 # has another type or has no default.
 DERIVED_FIELDS: dict[tuple[type[Struct], str], Callable[[Any], object]] = {
     (Job, "demand"): evaluation_leases.get_training_demand,
+    (Lease, "capacity_state"): lease_states.get_capacity_state,
+    (Lease, "result_state"): lease_states.get_result_state,
 }
 
 # Each changes the converted state, and may read the prepared state of format 3.
