@@ -24,7 +24,6 @@ and "Proof" that the journal shows two cases that no rule can tell apart, or a b
 | 7.92 | Two slow senders block copies | `storage/test_slow_senders.py::test_copy_overtakes_those_of_two_slow_senders` | No |
 | 7.122 | A hung dataset stops bundles | `agent/test_file_faults.py::test_bundle_trains_while_another_dataset_hangs` | On paper |
 | 7.133 | `target_updates` costs a share | `scheduling/test_early_seals.py::test_surplus_of_a_task_with_target_updates_yields_to_another_share` | Yes |
-| 7.175 | Usage omits an outage if the lease ends before its box reconnects | `core/test_usage.py::test_lease_that_uploads_before_its_box_reconnects_counts_the_outage` | No |
 | 7.262 | `abort_seconds` costs versions or the share | `scheduling/test_aborts.py::test_box_without_suspension_waits_for_the_start_of_an_aborted_round`, `test_task_whose_leases_nearly_fill_abort_seconds_keeps_its_share` | Yes, for the share |
 | 7.274 | Suspensions cost the share at `max_leases` | `scheduling/test_known_misses.py::test_workload_keeps_the_share` | Yes |
 | 7.291 | Changes of a task cost its share | `scheduling/test_aborts.py::test_changes_that_discard_little_of_the_fleets_time_are_repaid` | Yes |
