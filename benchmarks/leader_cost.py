@@ -24,6 +24,7 @@ os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 
 import uvloop
 from api.cluster import MemoryWorker, wait_until
+from headroom_variants import create_headroom_workload
 from mock_fleet import MockFleet, MockGateway, MockWorker
 from msgspec.structs import replace
 
@@ -42,7 +43,7 @@ from lomara.runtime.concurrency import call_in_thread, run_with_background
 from lomara.runtime.process import tune_process
 from lomara.simulation.faults.injector import FaultInjector
 from lomara.simulation.models import ModelCatalog
-from lomara.simulation.workload import Scale, create_task_spec, load_workload
+from lomara.simulation.workload import Scale, create_task_spec
 from lomara.transport.server import BulkServer
 
 COORDINATORS = ("node0", "node1", "node2")
@@ -304,8 +305,10 @@ def create_local_cluster(path, options):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--fleet-scale", type=float, default=1.0)
+    parser.add_argument("--tasks", type=int, default=140, help="They repeat the consortium's 14.")
+    parser.add_argument("--sites", type=int, default=40)
     parser.add_argument("--time-scale", type=float, default=1.25)
-    parser.add_argument("--gateways", action="store_true", help="80 gateways serve the boxes.")
+    parser.add_argument("--gateways", action="store_true", help="Two gateways serve each site.")
     parser.add_argument(
         "--fault",
         choices=("kill", "pause"),
@@ -320,7 +323,7 @@ def main():
     tune_process()
     logging.getLogger("asyncio").disabled = True  # It reports each abandoned TLS handshake.
     scale = Scale(arguments.fleet_scale, SIZE_SCALE, arguments.time_scale)
-    workload = load_workload("headroom", scale)
+    workload = create_headroom_workload(scale, arguments.tasks, arguments.sites)
     reconnection_time = RECONNECTION_TIME * scale.time_scale
     events = [replace(item, at_seconds=reconnection_time) for item in workload.events]
     workload = replace(workload, events=tuple(events))

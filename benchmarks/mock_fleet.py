@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+import random
 import time
 from collections import defaultdict
 from types import SimpleNamespace
@@ -21,6 +22,7 @@ from lomara.verification import history
 timeline.TICK_SECONDS = 0.005
 worker.SUM_SECONDS = 0.5
 GATEWAY_SUM_SECONDS = 60.0
+NORM_SIGMA = 0.5  # Of the logarithm of an update's norm.
 
 
 class MockWorker(worker.VirtualWorker):
@@ -33,6 +35,7 @@ class MockWorker(worker.VirtualWorker):
         self.reports = SimpleNamespace(append=self.link.send_report)
         self._is_first_of_node = info.name.endswith("/0")
         self.session_count = 0
+        self._origins = {}  # Of the updates without a verdict, by lease ID.
 
     def create_blob(self, size):
         self._blob_count += 1
@@ -43,6 +46,29 @@ class MockWorker(worker.VirtualWorker):
         for node in nodes:
             self._fleet.blob_ids[node].add(blob.id)
         return blob
+
+    def create_update(self, terms, lease_id, sample_count):
+        """Report what a real worker does: each box's own norm and scalars, and its origin."""
+        update = super().create_update(terms, lease_id, sample_count)
+        update.norm = random.lognormvariate(0.0, NORM_SIGMA)
+        for member in terms.members:
+            scalars = {"loss": random.random(), "accuracy": random.random()}
+            update.scalars[member.task] = scalars | update.scalars.get(member.task, {})
+        self._origins[lease_id] = link.SumOrigin(terms.model.id, terms.task_ids)
+        return update
+
+    def create_sum_report(self, updates, size):
+        return link.SumStored(self.create_blob(size), updates, self._origins[updates[0].lease])
+
+    def _store_sum(self, updates, size):
+        report = self.create_sum_report(updates, size)
+        self._stored_sums[report.blob.id] = report
+        self.link.send_report(report)
+
+    def handle_verdict(self, verdict):
+        super().handle_verdict(verdict)
+        for lease_id in [*verdict.acknowledged, *(item.lease for item in verdict.rejected)]:
+            self._origins.pop(lease_id, None)
 
     def on_link_opened(self, is_new_session):
         self.session_count += is_new_session
@@ -111,10 +137,12 @@ class MockGateway(MockWorker):
             updates = updates[:MAX_SUM_SIZE]
         lease_ids = [update.lease for update in updates]
         self.link.send_report(link.ReserveMembers(compute_sum_id(lease_ids), lease_ids, False))
-        report = link.SumStored(self.create_blob(size), updates)
+        super()._store_sum(updates, size)
+
+    def create_sum_report(self, updates, size):
+        report = super().create_sum_report(updates, size)
         report.signature = self._signer.sign_sum(report)
-        self._stored_sums[report.blob.id] = report
-        self.link.send_report(report)
+        return report
 
 
 class MockFleet:
