@@ -77,6 +77,7 @@ def test_truncated_history_is_no_violation(verify_shards, lines):
         (['{"time": 1, "type": "other"}'], "'other'"),
         (LINES[3:4], "without a lease_start"),
         (LINES[2:3], "no task_start"),
+        ([LINES[2].replace("}", ', "is_evaluation": true}')], "no task_start"),
     ],
 )
 def test_malformed_history_names_the_cause(verify_shards, lines, expected_text):

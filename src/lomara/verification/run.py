@@ -76,6 +76,7 @@ def index_history(events: Iterable[Event]) -> Run:
     declaration_indexes: dict[tuple[object, ...], int] = {}
     task_events: list[_TaskEvent] = []
     groups: dict[str, tuple[str, ...]] = {}
+    evaluated_tasks: set[str] = set()
     time = -math.inf
     for event in events:
         if event.time < time:
@@ -91,7 +92,9 @@ def index_history(events: Iterable[Event]) -> Run:
                 leases[event.lease] = LeaseRecord(event, open_sessions.get(event.box))
             if not event.tasks:
                 raise LomaraError("invalid", f"lease {event.lease} has an empty list of tasks")
-            if groups.get(event.tasks[0]) != event.tasks and not event.is_evaluation:
+            if event.is_evaluation:
+                evaluated_tasks.update(event.tasks)
+            elif groups.get(event.tasks[0]) != event.tasks:
                 groups.update(dict.fromkeys(event.tasks, event.tasks))
                 task_events.append(event)
         elif type(event) is history.LeaseEnd:
@@ -148,7 +151,7 @@ def index_history(events: Iterable[Event]) -> Run:
         run.end = history.End(time)
     run.manifests = [list(map(leases.get, version.leases)) for version in run.versions]
     _index_tasks(run, task_events)
-    _require_known_tasks(run, groups)
+    _require_known_tasks(run, evaluated_tasks.union(groups))
     return run
 
 
