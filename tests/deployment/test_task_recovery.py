@@ -73,7 +73,7 @@ def test_backup_is_complete_once_a_recovery_discards_a_lost_pinned_version(
         if path.name in lost_ids:
             path.unlink()
     request_inventories(client)
-    wait_until(lambda: "unreadable blobs: history." in run_lomara("status", *profile).stdout, 90)
+    wait_until(lambda: "unreadable blobs: history." in run_lomara("status", *profile).stderr, 90)
     wait_until(lambda: client.preview_recovery("history").losses[0].lost_earlier_versions == [0, 1])
 
     preview = run_lomara("task", "recover", "history", *profile)
@@ -82,7 +82,7 @@ def test_backup_is_complete_once_a_recovery_discards_a_lost_pinned_version(
 
     assert run_lomara("backup", tmp_path / "backup", *profile).returncode == 0
     assert client.pull_model("history").to_numpy()["weight"].mean() == 4
-    wait_until(lambda: "recover" not in run_lomara("status", *profile).stdout)
+    wait_until(lambda: "recover" not in run_lomara("status", *profile).stderr)
     client.delete_task("history")
 
 
