@@ -36,4 +36,3 @@ and "Proof" that the journal shows two cases that no rule can tell apart, or a b
 | 7.362 | An inherited `min_boxes` stalls a group | `core/test_merged_site_rules.py::test_group_has_enough_eligible_boxes_for_its_inherited_min_boxes` | No |
 | 7.369 | A hung trainer gets ever longer leases | `scheduling/test_slow_imports.py::test_task_publishes_in_every_window_beside_a_hung_trainer` | Yes |
 | 7.380 | An understated task on a minority of the boxes keeps a later one off them; an overstated one costs a synchronous task its share | `scheduling/test_understated_training.py::test_new_task_keeps_its_share_if_an_understated_task_has_a_minority_of_boxes`, `test_tasks_keep_their_shares_with_an_overstated_task` | Yes, for the understated task (reverted) |
-| 7.386 | A lost older version keeps backups incomplete after a recovery | `core/test_recovery.py::test_recovered_task_references_no_lost_blob` | No |

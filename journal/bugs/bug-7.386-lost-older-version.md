@@ -2,4 +2,5 @@
 
 - **Symptom:** Two of three disks were lost, and every stalled task was recovered. Two tasks still retained a lost version 0. `lomara backup` exited with status 1 after five minutes, and `lomara status` still advised a recovery.
 - **Cause:** A recovery discards only what the next version needs.
-- **Open:** Discarding the others too would delete a pinned or best version whose node may return, so the command must list them first.
+- **Fix:** It also discards unreadable earlier models and manifests, and a finished task's optimizer state and sums, also if the task is not stalled. The preview lists them and warns of a pinned or best version, whose node may return. `lomara status` names the tasks.
+- **Tests:** Five in `tests/core/test_recovery.py`, which failed first, and a backup on real nodes in `tests/deployment/test_task_recovery.py`.
