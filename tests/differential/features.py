@@ -48,6 +48,13 @@ def has_mixed_staleness(record: RunRecord) -> bool:
     return any(len({update["staleness"] for update in x["updates"]}) > 1 for x in manifests)
 
 
+def has_early_complete_rounds(record: RunRecord) -> bool:
+    """Without the key, each round would take its round_seconds."""
+    task = next(iter(record.tasks.values()))
+    seconds = task.versions[-1].info["publish_time"] - task.versions[0].info["publish_time"]
+    return seconds < 2 * task.spec["round_seconds"]
+
+
 def count_lease_members(record: RunRecord) -> set[int]:
     return {len(record.list_lease_tasks(update["lease"])) for update in record.list_updates()}
 
@@ -97,6 +104,7 @@ FACTORS = {
     },
     "staleness": {
         "fresh": Feature(lambda record: not any(x["staleness"] for x in record.list_updates())),
+        "complete": Feature(has_early_complete_rounds, keys={"target_updates": "all"}),
         # The late site is too small for a round of its own.
         "stale": Feature(
             has_mixed_staleness,

@@ -60,7 +60,7 @@ class Case:
             "config": {"seed": self.seed},
             **self.keys,
         }
-        return spec | {"target_updates": spec["min_updates"]}
+        return {"target_updates": spec["min_updates"]} | spec
 
 
 def run_case(case: Case, directory: Path) -> RunRecord:

@@ -85,6 +85,12 @@ class DelayRound(Tagged):
     end_time: float
 
 
+class CompleteRound(Tagged):
+    """Every eligible box has contributed, so the job's open round is due if it has its minimum."""
+
+    job: str
+
+
 class ChangeSlices(Tagged):
     """Give leases of one box new uplink slices, all at once.
 
@@ -249,6 +255,7 @@ Command = (
     | MoveLease
     | PreemptLease
     | DelayRound
+    | CompleteRound
     | ChangeSlices
     | StopCancelledLeases
     | RemoveBoxes

@@ -36,6 +36,8 @@ def apply_command(context: Context, command: commands.Command) -> None:
             slices.change_slices(context, command)
         case commands.DelayRound():
             rounds.delay_round(context, command)
+        case commands.CompleteRound(name):
+            rounds.complete_round(context, state.jobs[name])
         case commands.ApplyReports():
             _apply_reports(context, command)
         case commands.AdvanceTime(time, max_blob_horizon):

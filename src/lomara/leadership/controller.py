@@ -33,6 +33,7 @@ from lomara.core.state import ClusterState, Job, Lease
 from lomara.core.updates.norm_sample import MAX_SAMPLE_SIZE
 from lomara.grouping.decision import decide_split, explain_split
 from lomara.leadership.aggregation import AggregationDispatcher
+from lomara.leadership.completion import RoundCompletion
 from lomara.leadership.credit_allocation import CreditAllocator
 from lomara.leadership.credits import CreditLedger
 from lomara.leadership.deletions import DeletionQueue
@@ -124,6 +125,7 @@ class Controller:
         self._new_links: set[str] = set()  # The workers that connected during the open batch.
         self._evaluated_splits: dict[str, int] = {}  # The round ID last judged, by job.
         self._expiry = ExpiryQueue(state)
+        self._completion = RoundCompletion(state)
         self._retirement = BoxRetirement(state)
         self._grants = GrantWriter(state)
         self._pools = WorkerPools(state, self.credits)
@@ -281,6 +283,11 @@ class Controller:
         for command in self._unreadable_blobs.generate_commands():
             self.apply(command)
         self._plan_splits()
+        complete_rounds = []
+        with _contain_failure("search for complete rounds"):
+            complete_rounds = self._completion.find_complete_rounds(self.scheduler)
+        for complete_round in complete_rounds:
+            self.apply(complete_round)
         node_workers = self._pools.plan(self.health.select_workers(responsive_workers))
         with _contain_failure("assignment of aggregations"):
             self._dispatcher.plan(node_workers, self.sessions.linked_workers)

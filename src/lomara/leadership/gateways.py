@@ -165,7 +165,8 @@ def _create_deadline(state: ClusterState, job: Job) -> link.RoundDeadline:
             and not _is_minimum_sent(state, job)
         )
         or task.status == "cancelled"
-        or possible_count >= (spec.target_updates or math.inf)
+        or possible_count >= spec.target_count
+        or (spec.target_updates == "all" and bool(job.leases) and task.running_count == 0)
     )
     if state.time >= due_time:  # Further sums cannot help the round, so they keep their schedule.
         due_time += spec.round_seconds * (1 + (state.time - due_time) // spec.round_seconds)

@@ -2,6 +2,7 @@
 
 import hashlib
 import json
+import math
 from bisect import bisect_left
 from collections.abc import Iterable
 from typing import Annotated, Literal
@@ -68,7 +69,8 @@ class TaskSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     max_staleness: Annotated[int, Meta(ge=0, le=100)] = 2
     max_leases: PositiveInt | None = None
     # A round is due before round_seconds once this many distinct boxes have contributed.
-    target_updates: PositiveInt | None = None
+    # "all": once every online box that can run the task has.
+    target_updates: PositiveInt | Literal["all"] | None = None
     # A round still under min_updates this long after it opened is aborted. None: it is delayed.
     abort_seconds: PositiveFloat | None = None
     max_versions: NonNegativeInt | None = None  # 0: the task only evaluates its initial model.
@@ -140,6 +142,11 @@ class TaskSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     @property
     def is_best_maximal(self) -> bool:
         return self.best_mode == "max" if self.best_mode else self.best_metric == "accuracy"
+
+    @property
+    def target_count(self) -> float:
+        """target_updates if it is a number, and otherwise infinity."""
+        return self.target_updates if isinstance(self.target_updates, int) else math.inf
 
     @property
     def trainer_id(self) -> str:

@@ -66,11 +66,12 @@ def _compute_wait_time(state: ClusterState, fleet: Fleet, job: JobState) -> floa
     """Return until when the open round must wait for the leases that its seal would revoke."""
     now, spec = state.time, job.job.spec
     end_time = lost_seconds = 0.0
-    is_seal_near = spec.target_updates or now + 3 * policy.SWEEP_SECONDS > job.end_time
+    has_target = spec.target_count < math.inf  # The seal of a complete round revokes nothing.
+    is_seal_near = has_target or now + 3 * policy.SWEEP_SECONDS > job.end_time
     leases = list(iterate_last_round_leases(state, job.job))
     for lease in leases:
         box = fleet.boxes[lease.box]
-        if (spec.target_updates or lease.deadline > job.end_time) and lease.id in box.leases:
+        if (has_target or lease.deadline > job.end_time) and lease.id in box.leases:
             held = box.leases[lease.id]
             run_seconds = held.get_run_seconds(now)
             if run_seconds >= policy.SAFE_MARGIN * held.planned_seconds + job.grace_seconds:
@@ -83,12 +84,12 @@ def _compute_wait_time(state: ClusterState, fleet: Fleet, job: JobState) -> floa
                 seconds += held.planned_seconds / 2 if held.uplink_mbps else math.inf
                 end_time = max(end_time, min(now + seconds, lease.deadline) + job.commit_seconds)
     end_time = min(end_time, job.open_time + MAX_ROUND_FACTOR * spec.round_seconds)
-    if not spec.target_updates:
+    if not has_target:
         return end_time if end_time > job.end_time else None
     if not job.is_pending:  # A pause lets every running lease finish.
         return end_time if end_time > job.job.open_round.delayed_end_time else None
     # The seal comes only after the updates that the round still lacks, and the oldest end first.
-    saved_count = max(spec.target_updates - len(job.job.open_round.boxes), 0)
+    saved_count = max(int(spec.target_count) - len(job.job.open_round.boxes), 0)
     if saved_count >= len(leases):
         return None
     lost_seconds *= 1 - saved_count / len(leases)

@@ -3,7 +3,8 @@
 import copy
 from collections.abc import Iterable, Sequence
 from itertools import chain
-from typing import TypeVar
+from operator import attrgetter
+from typing import Literal, TypeVar
 
 from msgspec.structs import replace
 
@@ -34,6 +35,12 @@ def _get_greatest_limit(limits: Sequence[Limit | None]) -> Limit | None:
     return None if None in limits else max(limit for limit in limits if limit is not None)
 
 
+def _combine_targets(specs: Sequence[TaskSpec]) -> int | Literal["all"] | None:
+    if any(spec.target_updates is None for spec in specs):
+        return None
+    return max(specs, key=attrgetter("target_count")).target_updates
+
+
 def combine_specs(specs: Sequence[TaskSpec]) -> TaskSpec:
     """Return the spec of a job: a round that satisfies it satisfies every member."""
     return replace(
@@ -45,7 +52,7 @@ def combine_specs(specs: Sequence[TaskSpec]) -> TaskSpec:
         uplink_mbps=_get_least_limit(spec.uplink_mbps for spec in specs),
         max_staleness=min(spec.max_staleness for spec in specs),
         max_leases=_get_least_limit(spec.max_leases for spec in specs),
-        target_updates=_get_greatest_limit([spec.target_updates for spec in specs]),
+        target_updates=_combine_targets(specs),
         abort_seconds=_get_greatest_limit([spec.abort_seconds for spec in specs]),
         min_work_fraction=max(spec.min_work_fraction for spec in specs),
         evaluation_box_count=max(spec.evaluation_box_count for spec in specs),

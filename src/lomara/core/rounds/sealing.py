@@ -69,7 +69,7 @@ def advance_round(context: Context, job: Job) -> None:
             return
         if state.time >= current.open_time + spec.round_seconds:
             current.due_time = max(min(get_end_time(job), state.time), current.minimum_time)
-        elif 0 < (spec.target_updates or 0) <= len(current.boxes) or _is_drained(context, job):
+        elif current.box_count >= spec.target_count or _is_drained(context, job):
             current.due_time = state.time
         else:
             return
@@ -89,6 +89,13 @@ def delay_round(context: Context, command: DelayRound) -> None:
     context.observer.on_job_changed(job)
 
 
+def complete_round(context: Context, job: Job) -> None:
+    current = job.open_round
+    if current.minimum_time is not None and current.due_time is None:
+        current.due_time = context.state.time
+        advance_round(context, job)
+
+
 def iterate_last_round_leases(state: ClusterState, job: Job) -> Iterator[Lease]:
     """Yield the leases with an expected update that no round after the open one would accept."""
     base_version = get_open_version(state, job) - 1 - get_open_limit(state, job, "max_staleness")
@@ -96,7 +103,7 @@ def iterate_last_round_leases(state: ClusterState, job: Job) -> Iterator[Lease]:
         lease = state.boxes[box_name].leases[lease_id]
         if get_base_version(lease) > base_version:
             return  # The leases are in grant order.
-        if lease.train and _is_update_expected(state, job, box_name):
+        if lease.train and is_update_expected(state, job, box_name):
             yield lease
 
 
@@ -115,14 +122,14 @@ def _is_drained(context: Context, job: Job) -> bool:
             return False
     # Every step of the clock calls this, so it scans again only when the last scan is used up.
     boxes = context.expected_boxes.setdefault(job.name, [])
-    while boxes and not _is_update_expected(state, job, boxes[-1]):
+    while boxes and not is_update_expected(state, job, boxes[-1]):
         boxes.pop()
     if not boxes:
-        boxes += [box for box in job.leases if _is_update_expected(state, job, box)]
+        boxes += [box for box in job.leases if is_update_expected(state, job, box)]
     return not boxes
 
 
-def _is_update_expected(state: ClusterState, job: Job, box_name: str) -> bool:
+def is_update_expected(state: ClusterState, job: Job, box_name: str) -> bool:
     if box_name not in job.leases:
         return False
     lease = state.boxes[box_name].leases[job.leases[box_name]]
