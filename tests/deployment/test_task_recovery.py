@@ -67,7 +67,7 @@ def test_backup_is_complete_once_a_recovery_discards_a_lost_pinned_version(
     client.pin_version("history", 1)
     lost_ids = {path.name for path in list_blob_paths(cluster)}
     client.update_task("history", {"max_versions": 2})
-    wait_for_final_mean(client, "history")
+    expected_mean = wait_for_final_mean(client, "history")
     profile = ("--profile", cluster.directory.operator_directory)
     for path in list_blob_paths(cluster):
         if path.name in lost_ids:
@@ -81,7 +81,7 @@ def test_backup_is_complete_once_a_recovery_discards_a_lost_pinned_version(
     client.recover_task("history", accept_data_loss=True)
 
     assert run_lomara("backup", tmp_path / "backup", *profile).returncode == 0
-    assert client.pull_model("history").to_numpy()["weight"].mean() == 4
+    assert client.pull_model("history").to_numpy()["weight"].mean() == expected_mean
     wait_until(lambda: "recover" not in run_lomara("status", *profile).stderr)
     client.delete_task("history")
 
