@@ -30,7 +30,7 @@ from msgspec.structs import replace
 
 from lomara.agent.site.egress import EgressLog
 from lomara.agent.site.identity import load_or_enrol
-from lomara.aggregator.link import create_link_settings
+from lomara.aggregator.discovery import create_link_settings
 from lomara.aggregator.tickets import TicketSigner
 from lomara.config import NodeSpec, load_node_config
 from lomara.deployment.initialize import create_cluster

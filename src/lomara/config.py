@@ -2,13 +2,16 @@
 
 A node directory holds cluster.toml (the same on every node), node.toml, the node's credentials
 and the ticket secret. It contains no absolute path, so it can be copied to another machine.
+
+A node runs its coordinator and its workers once for each cell. They share its name, its credentials
+and its etcd member, and each cell has its own ports and subdirectories.
 """
 
 import contextlib
 import os
 import time
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import cached_property
 from pathlib import Path
 from typing import Annotated, Literal
@@ -16,6 +19,7 @@ from typing import Annotated, Literal
 from msgspec import UNSET, Meta, Struct, UnsetType
 
 from lomara.protocol.addresses import LOOPBACK_HOST, format_address, is_loopback
+from lomara.protocol.cells import MAX_CELL_COUNT, ROOT_CELL
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.validation import convert_table
 from lomara.protocol.values import Name, PositiveFloat, PositiveInt
@@ -34,18 +38,21 @@ NODE_FILE_NAME = "node.toml"
 NODES_DIRECTORY_NAME = "nodes"  # In a cluster directory.
 # In a node directory: the default data_directory, and the only one that init and restore fill.
 DATA_DIRECTORY_NAME = "data"
+# Of the subdirectory that each cell but the root has in the data and spool directories.
+CELL_DIRECTORY_PREFIX = "cell-"
 TICKET_SECRET_FILE_NAME = "ticket.secret"
 # In the data directory of a new cluster's coordinators: the only permission to bootstrap etcd.
 BOOTSTRAP_FILE_NAME = "bootstrap"
 # Every generated node.toml of format 1 has this spool_budget_mb, which no operator chose.
 _FORMAT_1_SPOOL_BUDGET_MB = 20_000
 
-# Offsets from a node's base port.
+# Offsets from the first port of a cell. The cells' ranges are consecutive from the base port.
 COORDINATOR_PORT = 0
 ETCD_CLIENT_PORT = 1
 ETCD_PEER_PORT = 2
 SUPERVISOR_PORT = 3
 _FIRST_WORKER_PORT = 10
+_ROOT_ONLY_PORTS = (ETCD_CLIENT_PORT, ETCD_PEER_PORT, SUPERVISOR_PORT)
 
 NodeRole = Literal["coordinator", "aggregator"]
 Host = Annotated[
@@ -67,8 +74,18 @@ def get_bulk_offset(worker_index: int) -> int:
 
 
 def get_port_count(worker_count: int) -> int:
-    """Return the length of the port range of a node with worker_count workers."""
+    """Return the length of one cell's port range on a node with worker_count workers."""
     return get_control_offset(worker_count)
+
+
+def get_cell_directory(directory: Path, cell: int) -> Path:
+    """Return the cell's part of a data directory or a spool directory."""
+    return directory if cell == ROOT_CELL else directory / f"{CELL_DIRECTORY_PREFIX}{cell}"
+
+
+def get_process_name(server: str, cell: int) -> str:
+    """Return the `process` of a server's log lines."""
+    return server if cell == ROOT_CELL else f"{CELL_DIRECTORY_PREFIX}{cell}/{server}"
 
 
 def get_copy_count(coordinator_count: int) -> int:
@@ -122,14 +139,18 @@ class NodeSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
 
     name: Name
     roles: Annotated[tuple[NodeRole, ...], Meta(min_length=1)] = ("coordinator", "aggregator")
-    worker_count: Annotated[int, Meta(ge=1, le=256)] = 1  # Ignored without the aggregator role.
+    # In each cell. Ignored without the aggregator role.
+    worker_count: Annotated[int, Meta(ge=1, le=256)] = 1
     host: Host = LOOPBACK_HOST  # With base_port, where boxes and users reach the node.
     base_port: Port = DEFAULT_BASE_PORT
     peer_host: Host | None = None  # Where other nodes reach it. None: host.
     peer_base_port: Port | None = None  # None: base_port.
 
     def __post_init__(self) -> None:
-        last_port = max(self.base_port, self.peer_base_port or 0) + self.port_count - 1
+        self.check_ports(cell_count=1)
+
+    def check_ports(self, cell_count: int) -> None:
+        last_port = max(self.base_port, self.peer_base_port or 0) + self.port_count * cell_count - 1
         if last_port > 65535:
             raise ValueError(f"Expected ports up to 65535, but {self.name!r} needs {last_port}")
 
@@ -147,14 +168,18 @@ class NodeSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
 
     @property
     def port_count(self) -> int:
+        """Of each cell."""
         return get_port_count(len(self.worker_indexes))
 
-    def get_public_address(self, offset: int) -> str:
-        return format_address(self.host, self.base_port + offset)
+    def get_port(self, base_port: int, offset: int, cell: int) -> int:
+        return base_port + offset + (0 if offset in _ROOT_ONLY_PORTS else self.port_count * cell)
 
-    def get_peer_address(self, offset: int) -> str:
-        base_port = self.peer_base_port or self.base_port
-        return format_address(self.peer_host or self.host, base_port + offset)
+    def get_public_address(self, offset: int, cell: int = ROOT_CELL) -> str:
+        return format_address(self.host, self.get_port(self.base_port, offset, cell))
+
+    def get_peer_address(self, offset: int, cell: int = ROOT_CELL) -> str:
+        port = self.get_port(self.peer_base_port or self.base_port, offset, cell)
+        return format_address(self.peer_host or self.host, port)
 
 
 class ClusterConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -174,6 +199,8 @@ class ClusterConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     revoked_node_serials: tuple[str, ...] | UnsetType = UNSET
     # By node name. It is no part of NodeSpec, whose change stops the node.
     zones: dict[Name, Name] | UnsetType = UNSET
+    # The number of logs, with the root's. Absent: 1.
+    cells: Annotated[int, Meta(ge=1, le=MAX_CELL_COUNT)] | UnsetType = UNSET
     nodes: tuple[NodeSpec, ...]
 
     def __post_init__(self) -> None:
@@ -196,6 +223,12 @@ class ClusterConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
                         )
         if problem := _describe_zone_problem(self.node_zones, names):
             raise ValueError(f"Expected {problem}")
+        for node in self.nodes:
+            node.check_ports(self.cell_count)
+
+    @property
+    def cell_count(self) -> int:
+        return self.cells or 1
 
     @property
     def node_zones(self) -> dict[str, str]:
@@ -293,13 +326,14 @@ class ClusterFile:
 
 @dataclass(frozen=True)
 class NodeConfig:
-    """Everything that the processes of one node need to start."""
+    """Everything that the processes of one node need to start, as those of `cell` see it."""
 
     directory: Path
     settings: NodeSettings
     cluster_file: ClusterFile
     spec: NodeSpec
     ticket_secret: bytes = field(repr=False)
+    cell: int = ROOT_CELL
 
     @property
     def cluster(self) -> ClusterConfig:
@@ -320,7 +354,18 @@ class NodeConfig:
 
     @property
     def spool_directory(self) -> Path:
-        return expand_path(self.settings.spool_directory, self.directory)
+        directory = expand_path(self.settings.spool_directory, self.directory)
+        return get_cell_directory(directory, self.cell)
+
+    @property
+    def cache_directory(self) -> Path:
+        """Of the models that the workers of every cell have fetched from other nodes."""
+        return expand_path(self.settings.spool_directory, self.directory) / "cache"
+
+    @property
+    def total_worker_count(self) -> int:
+        """The number of workers that share the node's disks."""
+        return self.spec.worker_count * self.cluster.cell_count
 
     @property
     def worker_spool_bytes(self) -> int | None:
@@ -329,7 +374,7 @@ class NodeConfig:
         is_generated = (self.settings.format_version, budget_mb) == (1, _FORMAT_1_SPOOL_BUDGET_MB)
         if budget_mb is None or is_generated:
             return None
-        return budget_mb * 1_000_000 // self.spec.worker_count
+        return budget_mb * 1_000_000 // self.total_worker_count
 
     @property
     def worker_memory_bytes(self) -> int:
@@ -341,7 +386,8 @@ class NodeConfig:
 
     @property
     def listen_ports(self) -> list[int]:
-        ports = [*map(self.get_listen_port, range(self.spec.port_count))]
+        base_port = self._listen_base_port
+        ports = [*range(base_port, base_port + self.spec.port_count * self.cluster.cell_count)]
         return [*ports, self.settings.shared_port] if self.settings.shared_port else ports
 
     def get_shared_address(self, node: NodeSpec) -> str:
@@ -349,8 +395,16 @@ class NodeConfig:
         port = self.settings.shared_port
         return format_address(node.host, port) if port else ""
 
+    @property
+    def _listen_base_port(self) -> int:
+        return self.settings.listen_base_port or self.spec.base_port
+
+    def select_cell(self, cell: int) -> "NodeConfig":
+        """Return the configuration of this node's processes in another cell."""
+        return replace(self, cell=cell)
+
     def get_listen_port(self, offset: int) -> int:
-        return (self.settings.listen_base_port or self.spec.base_port) + offset
+        return self.spec.get_port(self._listen_base_port, offset, self.cell)
 
     def get_local_address(self, offset: int) -> str:
         """Return the address at which this node reaches its own processes."""
@@ -367,10 +421,10 @@ class NodeConfig:
         return host if is_certified else self.spec.peer_host or self.spec.host
 
     def get_address(self, node: NodeSpec, offset: int) -> str:
-        """Return the address at which this node reaches a port of `node`."""
+        """Return the address at which this node reaches a port of `node` in the same cell."""
         if node.name == self.name:
             return self.get_local_address(offset)
-        return node.get_peer_address(offset)
+        return node.get_peer_address(offset, self.cell)
 
 
 def load_cluster_config(directory: Path) -> ClusterConfig:
@@ -378,7 +432,7 @@ def load_cluster_config(directory: Path) -> ClusterConfig:
     return load_toml(directory / CLUSTER_FILE_NAME, ClusterConfig)
 
 
-def load_node_config(directory: Path) -> NodeConfig:
+def load_node_config(directory: Path, cell: int = ROOT_CELL) -> NodeConfig:
     directory = directory.resolve()
     if (directory / NODES_DIRECTORY_NAME).is_dir() and not (directory / NODE_FILE_NAME).exists():
         raise LomaraError(
@@ -401,4 +455,4 @@ def load_node_config(directory: Path) -> NodeConfig:
     except OSError as error:
         raise LomaraError("invalid", f"{secret_path}: {error.strerror}") from error
     spec = cluster.get_node(settings.name)
-    return NodeConfig(directory, settings, cluster_file, spec, ticket_secret)
+    return NodeConfig(directory, settings, cluster_file, spec, ticket_secret, cell)

@@ -8,13 +8,12 @@ import pytest
 
 from api.cluster import AGGREGATORS, COORDINATORS, wait_until
 from lomara.aggregator.clock import ResponsiveClock
-from lomara.aggregator.link import (
-    MAX_REPORTS_PER_FRAME,
+from lomara.aggregator.discovery import (
     NO_QUORUM_SECONDS,
     PROBE_TIMEOUT_SECONDS,
-    LeaderLink,
     create_link_settings,
 )
+from lomara.aggregator.link import MAX_REPORTS_PER_FRAME, LeaderLink
 from lomara.config import load_node_config
 from lomara.coordinator.replication import driver
 from lomara.leadership.round_trips import RoundTripMonitor

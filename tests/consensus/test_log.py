@@ -13,7 +13,7 @@ from support.etcd import EtcdCluster, acquire_log, read_batches, run_etcd_cluste
 from lomara.consensus import maintenance, snapshots
 from lomara.consensus.client import EtcdClient, EtcdError
 from lomara.consensus.endpoints import create_etcd_client, get_client_url
-from lomara.consensus.keys import PREFIX, SNAPSHOT_KEY, get_snapshot_chunk_key
+from lomara.consensus.keys import PREFIX, ROOT_KEYS
 from lomara.consensus.log import (
     CHUNK_BYTES,
     CHUNKS_PER_READ,
@@ -144,7 +144,7 @@ async def test_snapshot_replaces_older_snapshots_and_batches(
 
     await log.save_snapshot(10, b"latest")
     async with create_etcd_client(etcd.get_config("node0")) as client:
-        chunks = get_range(get_snapshot_chunk_key(0), get_snapshot_chunk_key(11), limit=0)
+        chunks = get_range(ROOT_KEYS.get_chunk_key(0), ROOT_KEYS.get_chunk_key(11), limit=0)
         assert len((await client.read([chunks], timeout=30)).get_values(0)) == 1
 
 
@@ -152,7 +152,10 @@ async def test_snapshot_compacts_the_history_of_etcd(etcd: EtcdCluster, log: Rep
     config = etcd.get_config("node0")
     async with create_etcd_client(config) as client:
         await log.save_snapshot(1, b"first")
-        request = {"key": SNAPSHOT_KEY, "revision": (await client.read([], 30)).header.revision}
+        request = {
+            "key": ROOT_KEYS.snapshot,
+            "revision": (await client.read([], 30)).header.revision,
+        }
         await log.save_snapshot(2, b"second")
 
         with pytest.raises(EtcdError, match="has been compacted"):

@@ -9,7 +9,8 @@ from unittest import mock
 import msgspec
 
 from lomara.aggregator import gateway_sums
-from lomara.aggregator.link import LeaderLink, LinkSettings
+from lomara.aggregator.discovery import LinkSettings
+from lomara.aggregator.link import LeaderLink
 from lomara.gateway import reachability
 from lomara.protocol.clock import REAL_TIME_CLOCK
 from lomara.protocol.link import OrderFrame

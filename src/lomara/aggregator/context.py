@@ -5,7 +5,8 @@ from collections import OrderedDict
 
 from lomara.aggregator.access import AccessPolicy
 from lomara.aggregator.clock import ResponsiveClock
-from lomara.aggregator.link import LeaderLink, LinkListener, LinkSettings, create_link_settings
+from lomara.aggregator.discovery import LinkSettings, create_link_settings
+from lomara.aggregator.link import LeaderLink, LinkListener
 from lomara.aggregator.load import LoadMonitor
 from lomara.aggregator.resolver import Resolver
 from lomara.aggregator.statistics import WorkerStatistics

@@ -1,4 +1,4 @@
-"""An aggregator worker: `python -m lomara.aggregator.worker NODE_DIRECTORY INDEX`."""
+"""An aggregator worker: `python -m lomara.aggregator.worker NODE_DIRECTORY INDEX [--cell N]`."""
 
 import argparse
 import zlib
@@ -23,9 +23,11 @@ from lomara.config import (
     NodeConfig,
     get_bulk_offset,
     get_control_offset,
+    get_process_name,
     load_node_config,
 )
 from lomara.protocol import link
+from lomara.protocol.cells import ROOT_CELL
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.health import WorkerHealth
 from lomara.runtime.process import run_process
@@ -49,9 +51,9 @@ def _describe_worker(config: NodeConfig, index: int) -> link.WorkerInfo:
     return link.WorkerInfo(
         name=f"{spec.name}/{index}",
         node=spec.name,
-        control_address=spec.get_public_address(get_control_offset(index)),
-        bulk_address=spec.get_public_address(get_bulk_offset(index)),
-        peer_address=spec.get_peer_address(get_bulk_offset(index)),
+        control_address=spec.get_public_address(get_control_offset(index), config.cell),
+        bulk_address=spec.get_public_address(get_bulk_offset(index), config.cell),
+        peer_address=spec.get_peer_address(get_bulk_offset(index), config.cell),
         spool_bytes=0,
         certificate_expiry_time=read_expiry_time(config.credentials.certificate_path),
         shared_address=config.get_shared_address(spec),
@@ -69,7 +71,7 @@ class Worker(IngestWorker[WorkerContext, SumWriter]):
             context.buffers,
             context.get_memory_share(UPLOAD_MEMORY_SHARE),
             config.worker_spool_bytes,
-            config.spec.worker_count,
+            config.total_worker_count,
         )
         sum_bytes = context.get_memory_share(SUM_MEMORY_SHARE)
         sums = SumWriter(
@@ -182,12 +184,14 @@ def main() -> None:
     parser = argparse.ArgumentParser(description="Run one aggregator worker of a node.")
     parser.add_argument("node_directory", type=Path)
     parser.add_argument("index", type=int)
+    parser.add_argument("--cell", type=int, default=ROOT_CELL)
     arguments = parser.parse_args()
 
     async def run_worker() -> None:
-        await Worker(load_node_config(arguments.node_directory), arguments.index).run()
+        config = load_node_config(arguments.node_directory, arguments.cell)
+        await Worker(config, arguments.index).run()
 
-    run_process(f"worker-{arguments.index}", run_worker)
+    run_process(get_process_name(f"worker-{arguments.index}", arguments.cell), run_worker)
 
 
 if __name__ == "__main__":

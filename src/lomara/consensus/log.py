@@ -23,15 +23,7 @@ from lomara.consensus.corruption import (
 )
 from lomara.consensus.endpoints import create_etcd_client, get_client_url
 from lomara.consensus.history import ETCD_DIRECTORY_NAME, read_history
-from lomara.consensus.keys import (
-    GENERATION_KEY,
-    HEAD_KEY,
-    SNAPSHOT_KEY,
-    Head,
-    encode_head,
-    get_batch_key,
-    parse_batch_key,
-)
+from lomara.consensus.keys import GENERATION_KEY, HEAD_KEY, Head, LogKeys, parse_batch_key
 from lomara.consensus.membership import decode_generation
 from lomara.consensus.messages import (
     KeyValue,
@@ -42,8 +34,9 @@ from lomara.consensus.messages import (
     get_range,
     put_key,
 )
-from lomara.consensus.snapshots import Seed, SnapshotStore, decode_record
+from lomara.consensus.snapshots import Seed, SnapshotStore, decode_record, install_seed
 from lomara.leadership.format_headers import lacks_checksum
+from lomara.protocol.cells import ROOT_CELL
 from lomara.protocol.errors import LomaraError
 from lomara.runtime.files import write_file_atomically
 
@@ -77,7 +70,10 @@ class LogTail(NamedTuple):
 
 
 class ReplicatedLog:
-    """One replica's handle. Every method but append raises no_quorum when etcd does not answer."""
+    """One replica's handle of the log of node_config.cell.
+
+    Every method but append raises no_quorum when etcd does not answer.
+    """
 
     def __init__(self, node_config: NodeConfig) -> None:
         self._config = node_config
@@ -87,7 +83,8 @@ class ReplicatedLog:
         self._etcd_directory = node_config.data_directory / ETCD_DIRECTORY_NAME
         self._seed_error = ""
         self._client = create_etcd_client(node_config)
-        self._snapshots = SnapshotStore(self._client)
+        self._keys = LogKeys(node_config.cell)
+        self._snapshots = SnapshotStore(self._client, self._keys)
         self._generation = 0  # At the last load.
         self._owned_head: Head | None = None
 
@@ -130,6 +127,8 @@ class ReplicatedLog:
         if not is_restored:
             return
         if not await self._client.get(HEAD_KEY, READ_TIMEOUT_SECONDS):
+            if self._config.cell != ROOT_CELL:
+                raise LomaraError("no_quorum", "the root has not installed the restored logs yet")
             try:
                 seed = msgspec.msgpack.decode(self._seed_path.read_bytes(), type=Seed)
             except (OSError, msgspec.DecodeError) as error:
@@ -141,7 +140,7 @@ class ReplicatedLog:
                     logger.error(message)
                 self._seed_error = message
                 raise LomaraError("corrupt", message) from error
-            await self._snapshots.install_seed(seed)
+            await install_seed(self._client, seed)
         self._seed_path.unlink(missing_ok=True)
 
     async def save_snapshot(self, index: int, data: bytes) -> None:
@@ -149,7 +148,7 @@ class ReplicatedLog:
         await self._snapshots.save(index, data, self._generation)
 
     async def read_snapshot_index(self) -> int:
-        stored = await self._client.get(SNAPSHOT_KEY, READ_TIMEOUT_SECONDS)
+        stored = await self._client.get(self._keys.snapshot, READ_TIMEOUT_SECONDS)
         return decode_record(stored).index if stored else 0
 
     async def read(self, after_index: int) -> LogTail:
@@ -191,11 +190,11 @@ class ReplicatedLog:
 
     async def _read_page(self, index: int, chunk_index: int) -> tuple[Head, list[KeyValue]]:
         # etcd visits every key of a range, whatever the limit, so the range is bounded too.
-        end_key = get_batch_key(index + CHUNKS_PER_READ)
+        end_key = self._keys.get_batch_key(index + CHUNKS_PER_READ)
         operations = [
             get_key(GENERATION_KEY),
-            get_key(HEAD_KEY),
-            get_range(get_batch_key(index, chunk_index), end_key, CHUNKS_PER_READ),
+            get_key(self._keys.head),
+            get_range(self._keys.get_batch_key(index, chunk_index), end_key, CHUNKS_PER_READ),
         ]
         result = await self._client.read(operations, READ_TIMEOUT_SECONDS)
         if decode_generation(result.get_value(0)) != self._generation:
@@ -208,23 +207,23 @@ class ReplicatedLog:
         After no_quorum the log may name this node as the leader, though it cannot append.
         """
         # A comparison with a corrupt value would succeed on its member alone, and fork the log.
-        keys = [HEAD_KEY, GENERATION_KEY]
+        keys = [self._keys.head, GENERATION_KEY]
         stored_head, stored_generation = await read_confirmed_values(self._client, keys)
         head = decode_head(stored_head)
         position = (decode_generation(stored_generation), head.epoch, head.index)
         if position != (self._generation, expected_epoch, expected_head_index):
             return False
         new_head = Head(head.epoch + 1, self._node_name, head.index, secrets.token_hex(8))
-        operations = [put_key(HEAD_KEY, encode_head(new_head))]
+        operations = [put_key(self._keys.head, self._keys.encode_head(new_head))]
         if stored_generation and not has_valid_checksum(stored_generation):
             operations.append(put_with_checksum(GENERATION_KEY, b"%d" % self._generation))
         result = await self._client.write(
             [
-                compare_unchanged(HEAD_KEY, stored_head),
+                compare_unchanged(self._keys.head, stored_head),
                 compare_same_value(GENERATION_KEY, stored_generation),
             ],
             operations,
-            [get_key(HEAD_KEY)],
+            [get_key(self._keys.head)],
             timeout=WRITE_TIMEOUT_SECONDS,
         )
         if not result.succeeded and decode_head(result.get_value(0)) != new_head:
@@ -243,17 +242,18 @@ class ReplicatedLog:
         header = CHUNK_HEADER.pack(len(offsets))
         operations = [
             put_with_checksum(
-                get_batch_key(index, chunk_index), header + batch[start : start + CHUNK_BYTES]
+                self._keys.get_batch_key(index, chunk_index),
+                header + batch[start : start + CHUNK_BYTES],
             )
             for chunk_index, start in enumerate(offsets)
         ]
-        operations.append(put_key(HEAD_KEY, encode_head(new_head)))
+        operations.append(put_key(self._keys.head, self._keys.encode_head(new_head)))
         for start in range(0, len(operations), CHUNKS_PER_WRITE):
             try:
                 result = await self._client.write(
-                    [compare_value(HEAD_KEY, encode_head(head))],
+                    [compare_value(self._keys.head, self._keys.encode_head(head))],
                     operations[start : start + CHUNKS_PER_WRITE],
-                    [get_key(HEAD_KEY)],
+                    [get_key(self._keys.head)],
                     timeout=WRITE_TIMEOUT_SECONDS,
                 )
                 # A comparison also fails when a duplicate of this request has committed.

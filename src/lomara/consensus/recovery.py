@@ -24,13 +24,13 @@ from lomara.consensus.keys import (
     MEMBERSHIP_LOCK_KEY,
     PREFIX,
     Head,
-    encode_head,
+    list_log_keys,
 )
 from lomara.consensus.log import decode_head, get_first_epoch
 from lomara.consensus.member import LocalMember
 from lomara.consensus.messages import KeyValue, get_range, put_key
 from lomara.consensus.peers import select_latest_cluster
-from lomara.consensus.snapshots import Seed, SnapshotStore
+from lomara.consensus.snapshots import Seed, install_seed
 from lomara.consensus.wal import commit_all_entries, list_segments
 from lomara.protocol.errors import LomaraError
 
@@ -46,16 +46,11 @@ async def rebuild_as_sole_voter(
     `cluster` replaces the log's node list if the member has missed a change of it.
     """
     shutil.rmtree(member.recovered_directory, ignore_errors=True)
-    head, values = await _read_member(member, ssl_context)
+    values = await _read_member(member, ssl_context)
     seed = None
-    # These fence the replicas of the old log, which may be ahead of the recovered one.
-    values[GENERATION_KEY] = add_checksum(GENERATION_KEY, b"%d" % history.generation)
-    if HEAD_KEY not in values and member.history.id:  # The restored log has not begun.
+    if HEAD_KEY not in values and member.history.id:  # The restored logs have not begun.
         seed = _read_seed(member)
         seed.epoch = get_first_epoch(history.id, seed.epoch)
-    else:
-        new_head = Head(epoch=get_first_epoch(history.id, head.epoch), index=head.index)
-        values[HEAD_KEY] = encode_head(new_head)
     values.pop(MEMBERSHIP_LOCK_KEY, None)
     with contextlib.suppress(KeyError, LogCorrupt):
         stored_cluster = decode_json_value(
@@ -65,6 +60,14 @@ async def rebuild_as_sole_voter(
         is_ordered = bool(cluster.revoked_node_serials)
         cluster = select_latest_cluster(stored_cluster, cluster if is_ordered else None)
     values[CLUSTER_KEY] = add_checksum(CLUSTER_KEY, msgspec.json.encode(cluster))
+    # These fence the replicas of the old logs, which may be ahead of the recovered ones.
+    values[GENERATION_KEY] = add_checksum(GENERATION_KEY, b"%d" % history.generation)
+    for keys in list_log_keys(cluster.cell_count):
+        if keys.head in values or seed is None:
+            stored_head = KeyValue(keys.head, values[keys.head]) if keys.head in values else None
+            head = decode_head(stored_head)
+            new_head = Head(epoch=get_first_epoch(history.id, head.epoch), index=head.index)
+            values[keys.head] = keys.encode_head(new_head)
 
     operations = [put_key(key, value) for key, value in values.items()]
     token = f"recovery-{secrets.token_hex(8)}"  # A new cluster ID shuts the old members out.
@@ -76,16 +79,14 @@ async def rebuild_as_sole_voter(
             request = operations[start : start + KEYS_PER_REQUEST]
             await client.write([], request, timeout=TIMEOUT_SECONDS)
         if seed:
-            await SnapshotStore(client).install_seed(seed)
+            await install_seed(client, seed)
     member.replace_data(history)
 
 
-async def _read_member(
-    member: LocalMember, ssl_context: ssl.SSLContext
-) -> tuple[Head, dict[bytes, bytes]]:
-    """Return the head and all keys, with the effects of the member's uncommitted entries."""
+async def _read_member(member: LocalMember, ssl_context: ssl.SSLContext) -> dict[bytes, bytes]:
+    """Return all keys, with the effects of the member's uncommitted entries."""
     if not list_segments(member.directory):
-        return Head(), {}
+        return {}
     directory = member.directory.with_suffix(".source")
     shutil.rmtree(directory, ignore_errors=True)
     await asyncio.to_thread(shutil.copytree, member.directory, directory)
@@ -94,10 +95,9 @@ async def _read_member(
         member.run_privately(directory, force_new_cluster="true") as endpoint,
         EtcdClient(lambda: [endpoint], ssl_context) as client,
     ):
-        head = decode_head(await client.get(HEAD_KEY, TIMEOUT_SECONDS))
         values = await _read_all_keys(client)
     shutil.rmtree(directory)
-    return head, values
+    return values
 
 
 def _read_seed(member: LocalMember) -> Seed:

@@ -18,11 +18,10 @@ from lomara.consensus.keys import (
     AUDIT_PREFIX,
     CLUSTER_KEY,
     GENERATION_KEY,
-    HEAD_KEY,
     MEMBERSHIP_LOCK_KEY,
     SERIAL_PREFIX,
-    SNAPSHOT_KEY,
-    get_batch_key,
+    LogKeys,
+    list_log_keys,
 )
 from lomara.consensus.log import decode_head
 from lomara.consensus.membership import decode_cluster
@@ -31,7 +30,7 @@ from lomara.consensus.snapshots import SnapshotRecord, decode_record
 
 PAGE_TIMEOUT_SECONDS = 5.0
 KEYS_PER_PAGE = 16  # This many snapshot chunks fit in one response.
-_KEYS = (HEAD_KEY, SNAPSHOT_KEY, CLUSTER_KEY, MEMBERSHIP_LOCK_KEY, GENERATION_KEY)
+_SHARED_KEYS = (CLUSTER_KEY, MEMBERSHIP_LOCK_KEY, GENERATION_KEY)
 _PREFIXES = (AUDIT_PREFIX, SERIAL_PREFIX)
 
 Result = TypeVar("Result")
@@ -54,29 +53,46 @@ async def compare_members(
 ) -> ScrubResult:
     """Compare the voters of endpoints[0]'s etcd cluster. `cluster` is the local cluster.toml.
 
-    With include_log, also transfer the snapshot and the batches after it.
+    With include_log, also transfer each log's snapshot and the batches after it.
     """
-    first, second = await _read_keys_twice(client, list(dict.fromkeys(endpoints)))
+    logs = list_log_keys(cluster.cell_count)
+    first, second = await _read_keys_twice(client, list(dict.fromkeys(endpoints)), logs)
     keys = [
         key
         for key in sorted({key for values in second.values() for key in values})
         if all(first[url].get(key) == second[url].get(key) for url in second)
     ]
     copies = {url: [values.get(key) for key in keys] for url, values in second.items()}
-    # The reads are linearizable, so a member below this position has skipped a committed append.
-    min_position = max(filter(None, map(_get_position, first.values())), default=(0, 0))
+    # The reads are linearizable, so a member below such a position has skipped a committed append.
+    min_positions = {
+        log: max((_get_position(values, log) for values in first.values()), default=(0, 0))
+        for log in logs
+    }
 
     def rank_member(url: str) -> tuple[int, int, int]:
         valid_count = sum(_is_valid(stored, cluster) for stored in copies[url] if stored)
-        is_current = (_get_position(second[url]) or (0, 0)) >= min_position
+        is_current = all(_get_position(second[url], log) >= min_positions[log] for log in logs)
         return is_current, valid_count, list(copies.values()).count(copies[url])
 
     result = _select_members({url: rank_member(url) for url in second})
     if include_log and len(second) > 1 and not result.corrupt_endpoints:
         with contextlib.suppress(LogCorrupt):  # No member has a better head or snapshot record.
-            counts = await _count_valid_chunks(client, second)
-            result = _select_members({url: (count,) for url, count in counts.items()})
+            result = await _compare_logs(client, second, logs)
     return result
+
+
+async def _compare_logs(
+    client: EtcdClient, members: dict[str, _Values], logs: list[LogKeys]
+) -> ScrubResult:
+    """Rank the members by the number of logs in which another has more valid chunks.
+
+    A log that gets a later snapshot meanwhile has no counts, and no longer needs those chunks.
+    """
+    ranks: dict[str, int] = {}
+    for counts in await asyncio.gather(*(_count_valid_chunks(client, members, x) for x in logs)):
+        for url, count in counts.items():
+            ranks[url] = ranks.get(url, 0) - (count < max(counts.values()))
+    return _select_members({url: (rank,) for url, rank in ranks.items()})
 
 
 async def find_intact_endpoint(
@@ -104,10 +120,11 @@ async def _read_members(
 
 
 async def _read_keys_twice(
-    client: EtcdClient, endpoints: list[str]
+    client: EtcdClient, endpoints: list[str], logs: list[LogKeys]
 ) -> tuple[dict[str, _Values], dict[str, _Values]]:
+    keys = [*_SHARED_KEYS, *(key for log in logs for key in (log.head, log.snapshot))]
     ranges = [get_range(prefix, prefix + b"\xff", limit=0) for prefix in _PREFIXES]  # 0: no limit.
-    request = {"success": [*map(get_key, _KEYS), *ranges, NO_OPERATION]}
+    request = {"success": [*map(get_key, keys), *ranges, NO_OPERATION]}
     cluster_ids: dict[str, int] = {}
 
     async def read_keys(url: str) -> _Values:
@@ -116,18 +133,18 @@ async def _read_keys_twice(
             raise EtcdError(f"{url} has joined another etcd cluster")
         values: _Values = {}
         for index in range(len(ranges)):
-            values.update((item.key, item) for item in result.get_values(len(_KEYS) + index))
-        return values | {key: result.get_value(index) for index, key in enumerate(_KEYS)}
+            values.update((item.key, item) for item in result.get_values(len(keys) + index))
+        return values | {key: result.get_value(index) for index, key in enumerate(keys)}
 
     first = await _read_members(endpoints, read_keys)
     first = {x: first[x] for x in first if cluster_ids[x] == cluster_ids.get(endpoints[0])}
     return first, await _read_members(first, read_keys)
 
 
-def _get_position(values: _Values) -> tuple[int, int] | None:
-    """Return the head's epoch and index if a checksum confirms them."""
-    if (stored := values[HEAD_KEY]) is None or not has_valid_checksum(stored):
-        return None
+def _get_position(values: _Values, log: LogKeys) -> tuple[int, int]:
+    """Return the head's epoch and index if a checksum confirms them, and otherwise zeros."""
+    if (stored := values[log.head]) is None or not has_valid_checksum(stored):
+        return 0, 0
     head = decode_head(stored)
     return head.epoch, head.index
 
@@ -141,19 +158,21 @@ def _is_valid(stored: KeyValue, cluster: ClusterConfig) -> bool:
     return False
 
 
-async def _count_valid_chunks(client: EtcdClient, members: dict[str, _Values]) -> dict[str, int]:
+async def _count_valid_chunks(
+    client: EtcdClient, members: dict[str, _Values], log: LogKeys
+) -> dict[str, int]:
     """Return how many chunks of its snapshot and its later batches each member has intact."""
-    head = decode_head(next(iter(members.values()))[HEAD_KEY])
+    head = decode_head(next(iter(members.values()))[log.head])
 
     async def count_range(url: str, start_key: bytes, end_key: bytes) -> int:
         valid_count = 0
         while True:
-            reads = [get_key(SNAPSHOT_KEY), get_range(start_key, end_key, KEYS_PER_PAGE)]
+            reads = [get_key(log.snapshot), get_range(start_key, end_key, KEYS_PER_PAGE)]
             request = {"success": [*reads, NO_OPERATION]}
             result = await client.call(
                 url, "kv/txn", request, TransactionResult, PAGE_TIMEOUT_SECONDS
             )
-            if result.get_value(0) != members[url][SNAPSHOT_KEY]:
+            if result.get_value(0) != members[url][log.snapshot]:
                 raise EtcdError(f"{url} has a later snapshot")
             items = result.get_values(1)
             valid_count += sum(map(has_valid_checksum, items))
@@ -162,10 +181,10 @@ async def _count_valid_chunks(client: EtcdClient, members: dict[str, _Values]) -
             start_key = max(item.key for item in items) + b"\0"  # The last key may be corrupt.
 
     async def count_log(url: str) -> int:
-        stored_record = members[url][SNAPSHOT_KEY]
+        stored_record = members[url][log.snapshot]
         record = decode_record(stored_record) if stored_record else SnapshotRecord(0, "", 0)
-        snapshot_keys = map(record.get_chunk_key, (0, record.chunk_count))
-        batch_keys = map(get_batch_key, (record.index + 1, head.index + 1))
+        snapshot_keys = (record.get_chunk_key(log, index) for index in (0, record.chunk_count))
+        batch_keys = map(log.get_batch_key, (record.index + 1, head.index + 1))
         return await count_range(url, *snapshot_keys) + await count_range(url, *batch_keys)
 
     return await _read_members(members, count_log)

@@ -11,16 +11,7 @@ import msgspec
 from lomara.consensus.checksums import LogCorrupt, extract_payload, put_with_checksum
 from lomara.consensus.client import EtcdClient
 from lomara.consensus.corruption import decode_json_value
-from lomara.consensus.keys import (
-    GENERATION_KEY,
-    HEAD_KEY,
-    SNAPSHOT_KEY,
-    Head,
-    encode_head,
-    get_batch_key,
-    get_snapshot_chunk_key,
-    parse_batch_key,
-)
+from lomara.consensus.keys import GENERATION_KEY, Head, LogKeys, parse_batch_key
 from lomara.consensus.membership import decode_generation
 from lomara.consensus.messages import (
     KeyValue,
@@ -40,11 +31,12 @@ _SEED_INDEX = 1
 
 
 class Seed(msgspec.Struct):
-    """The state with which an empty log begins."""
+    """The states with which the empty logs begin."""
 
     format_version: Literal[1]
     epoch: int
-    snapshot: bytes
+    snapshot: bytes  # Of the root.
+    cell_snapshots: list[bytes] = []  # Of the cells from 1.
 
 
 class SnapshotRecord(msgspec.Struct):
@@ -52,22 +44,24 @@ class SnapshotRecord(msgspec.Struct):
     upload_id: str
     chunk_count: int
 
-    def get_chunk_key(self, chunk_index: int) -> bytes:
-        return get_snapshot_chunk_key(self.index, self.upload_id, chunk_index)
+    def get_chunk_key(self, keys: LogKeys, chunk_index: int) -> bytes:
+        return keys.get_chunk_key(self.index, self.upload_id, chunk_index)
 
 
 class SnapshotStore:
     """Chunks are written first, and one transaction then makes them the current snapshot."""
 
-    def __init__(self, client: EtcdClient) -> None:
+    def __init__(self, client: EtcdClient, keys: LogKeys) -> None:
         self._client = client
+        self._keys = keys
 
     async def load(self) -> tuple[bytes | None, int]:
-        while stored := await self._client.get(SNAPSHOT_KEY, TIMEOUT_SECONDS):
+        while stored := await self._client.get(self._keys.snapshot, TIMEOUT_SECONDS):
             record = decode_record(stored)
             chunks = []
             for chunk_index in range(record.chunk_count):
-                chunk = await self._client.get(record.get_chunk_key(chunk_index), TIMEOUT_SECONDS)
+                key = record.get_chunk_key(self._keys, chunk_index)
+                chunk = await self._client.get(key, TIMEOUT_SECONDS)
                 if chunk is None:
                     break
                 chunks.append(extract_payload(chunk))
@@ -76,12 +70,12 @@ class SnapshotStore:
                     return await asyncio.to_thread(zlib.decompress, b"".join(chunks)), record.index
                 except zlib.error as error:
                     raise LogCorrupt(f"cannot decompress {record}: {error}") from error
-            if await self._client.get(SNAPSHOT_KEY, TIMEOUT_SECONDS) == stored:
+            if await self._client.get(self._keys.snapshot, TIMEOUT_SECONDS) == stored:
                 raise LogCorrupt(f"chunk {len(chunks)} of {record} is missing")
         return None, 0
 
     async def save(self, index: int, data: bytes, generation: int) -> None:
-        previous = await self._client.get(SNAPSHOT_KEY, TIMEOUT_SECONDS)
+        previous = await self._client.get(self._keys.snapshot, TIMEOUT_SECONDS)
         if previous and decode_record(previous).index >= index:
             return
         record = await self._upload(index, data)
@@ -92,32 +86,32 @@ class SnapshotStore:
                 return
             await self._client.write(
                 [
-                    compare_unchanged(SNAPSHOT_KEY, previous),
+                    compare_unchanged(self._keys.snapshot, previous),
                     compare_same_value(GENERATION_KEY, stored_generation),
                 ],
                 [
-                    put_with_checksum(SNAPSHOT_KEY, msgspec.json.encode(record)),
-                    delete_range(get_snapshot_chunk_key(0), get_snapshot_chunk_key(index)),
+                    put_with_checksum(self._keys.snapshot, msgspec.json.encode(record)),
+                    delete_range(self._keys.get_chunk_key(0), self._keys.get_chunk_key(index)),
                 ],
                 timeout=TIMEOUT_SECONDS,
             )
-            previous = await self._client.get(SNAPSHOT_KEY, TIMEOUT_SECONDS)
+            previous = await self._client.get(self._keys.snapshot, TIMEOUT_SECONDS)
         await self._trim_log(index - RETAINED_BATCH_COUNT)
         # etcd's periodic compaction needs a leader that lasts a whole period, so repeated faults
         # can postpone it without bound.
         await self._client.compact_history(TIMEOUT_SECONDS)
 
-    async def install_seed(self, seed: Seed) -> None:
+    async def begin_log(self, epoch: int, snapshot: bytes) -> None:
         """Does nothing if the log has begun."""
-        if await self._client.get(HEAD_KEY, TIMEOUT_SECONDS):
+        if await self._client.get(self._keys.head, TIMEOUT_SECONDS):
             return
-        record = await self._upload(_SEED_INDEX, seed.snapshot)
-        head = Head(epoch=seed.epoch, index=_SEED_INDEX)
+        record = await self._upload(_SEED_INDEX, snapshot)
+        head = Head(epoch=epoch, index=_SEED_INDEX)
         await self._client.write(
-            [compare_unchanged(HEAD_KEY, None)],
+            [compare_unchanged(self._keys.head, None)],
             [
-                put_with_checksum(SNAPSHOT_KEY, msgspec.json.encode(record)),
-                put_key(HEAD_KEY, encode_head(head)),
+                put_with_checksum(self._keys.snapshot, msgspec.json.encode(record)),
+                put_key(self._keys.head, self._keys.encode_head(head)),
             ],
             timeout=TIMEOUT_SECONDS,
         )
@@ -129,7 +123,7 @@ class SnapshotStore:
         for chunk_index, offset in enumerate(offsets):
             chunk = compressed[offset : offset + SNAPSHOT_CHUNK_BYTES]
             start_time = time.monotonic()
-            operation = put_with_checksum(record.get_chunk_key(chunk_index), chunk)
+            operation = put_with_checksum(record.get_chunk_key(self._keys, chunk_index), chunk)
             await self._client.write([], [operation], timeout=TIMEOUT_SECONDS)
             # Half of etcd's time stays free for appends.
             await asyncio.sleep(min(time.monotonic() - start_time, 0.1))
@@ -139,14 +133,22 @@ class SnapshotStore:
         """Delete the batches before end_index, oldest first, in steps that etcd applies quickly."""
         if end_index <= 0:
             return
-        first_batch = get_range(get_batch_key(0), get_batch_key(end_index), limit=1)
+        first_batch = get_range(
+            self._keys.get_batch_key(0), self._keys.get_batch_key(end_index), limit=1
+        )
         first = (await self._client.read([first_batch], TIMEOUT_SECONDS)).get_value(0)
         if first is None:
             return
         for start_index in range(parse_batch_key(first.key)[0], end_index, BATCHES_PER_DELETION):
-            end_key = get_batch_key(min(start_index + BATCHES_PER_DELETION, end_index))
-            operation = delete_range(get_batch_key(start_index), end_key)
+            end_key = self._keys.get_batch_key(min(start_index + BATCHES_PER_DELETION, end_index))
+            operation = delete_range(self._keys.get_batch_key(start_index), end_key)
             await self._client.write([], [operation], timeout=TIMEOUT_SECONDS)
+
+
+async def install_seed(client: EtcdClient, seed: Seed) -> None:
+    """Begin the logs that have not begun. The root's is the last, so its head stands for all."""
+    for cell, snapshot in reversed(list(enumerate([seed.snapshot, *seed.cell_snapshots]))):
+        await SnapshotStore(client, LogKeys(cell)).begin_log(seed.epoch, snapshot)
 
 
 def decode_record(stored: KeyValue) -> SnapshotRecord:

@@ -224,6 +224,7 @@ def plan_nodes(
     hosts: Sequence[str] = (),
     separate_coordinators: bool = False,
     zones: Sequence[str] = (),
+    cell_count: int = 1,
 ) -> list[NodeSpec]:
     """Name the nodes node0, node1, ... and give the first ones both roles.
 
@@ -256,6 +257,7 @@ def plan_nodes(
         chosen = CopyRule(coordinator_count, zones_by_index).choose_nodes(list(zones_by_index))
         indexes["coordinator"] = list(map(int, chosen))
     all_hosts = list(hosts) or [LOOPBACK_HOST] * node_count
+    port_count = get_port_count(worker_count) * cell_count
     nodes = []
     for index, host in enumerate(all_hosts):
         table = {
@@ -263,7 +265,7 @@ def plan_nodes(
             "roles": [role for role in indexes if index in indexes[role]],
             "worker_count": worker_count,
             "host": host,
-            "base_port": base_port + all_hosts[:index].count(host) * get_port_count(worker_count),
+            "base_port": base_port + all_hosts[:index].count(host) * port_count,
         }
         nodes.append(create_node_spec(table))
     return nodes
@@ -284,6 +286,7 @@ def create_cluster(
     nodes: Sequence[NodeSpec],
     *,
     zones: Sequence[str] = (),
+    cell_count: int = 1,
     time_scale: float = 1.0,
     insecure: bool = False,
     group_commit: bool = True,
@@ -309,6 +312,8 @@ def create_cluster(
         "group_commit": group_commit,
         "nodes": msgspec.to_builtins(nodes),
     }
+    if cell_count != 1:
+        table["cells"] = cell_count
     if zones:
         node_zones = dict(zip((node.name for node in nodes), zones, strict=True))
         check_zones(node_zones, list(node_zones))

@@ -54,6 +54,7 @@ class LocalCluster(ProcessGroups):
         worker_count: int = 1,
         *,
         zones: Sequence[str] = (),
+        cell_count: int = 1,
         separate_peer_ports: bool = False,
         separate_aggregators: bool = False,
         proxy_aggregators: bool = False,
@@ -71,8 +72,8 @@ class LocalCluster(ProcessGroups):
         nodes = [
             msgspec.structs.replace(
                 node,
-                base_port=ports.allocate_range(node.port_count),
-                peer_base_port=ports.allocate_range(node.port_count)
+                base_port=ports.allocate_range(node.port_count * cell_count),
+                peer_base_port=ports.allocate_range(node.port_count * cell_count)
                 if separate_peer_ports
                 and (node.is_coordinator or proxy_aggregators or not separate_aggregators)
                 else None,
@@ -85,7 +86,8 @@ class LocalCluster(ProcessGroups):
                 zones=zones,
             )
         ]
-        return cls(create_cluster(path, nodes, zones=zones, **options), ports, aggregator_cores)
+        directory = create_cluster(path, nodes, zones=zones, cell_count=cell_count, **options)
+        return cls(directory, ports, aggregator_cores)
 
     def __enter__(self) -> Self:
         try:
@@ -165,7 +167,7 @@ class LocalCluster(ProcessGroups):
             nodes = [node for node in self.config.nodes if self.get_node_pid(node.name)]
             try:
                 status = self.get_status()
-                problem = _describe_unready_nodes(status, nodes)
+                problem = _describe_unready_nodes(status, nodes, self.config.cell_count)
             except LomaraError as error:
                 problem = error.message
             if not problem:
@@ -206,7 +208,9 @@ def _check_distinct_ports(configs: Sequence[NodeConfig]) -> None:
                 )
 
 
-def _describe_unready_nodes(status: ClusterStatus, nodes: Sequence[NodeSpec]) -> str:
+def _describe_unready_nodes(
+    status: ClusterStatus, nodes: Sequence[NodeSpec], cell_count: int
+) -> str:
     if status.leader is None:
         return "; ".join(status.advice) or "no leader"
     ready_worker_counts = {
@@ -214,5 +218,9 @@ def _describe_unready_nodes(status: ClusterStatus, nodes: Sequence[NodeSpec]) ->
         for node in status.nodes
         if node.role not in ("no_quorum", "unreachable")
     }
-    names = [n.name for n in nodes if ready_worker_counts.get(n.name) != len(n.worker_indexes)]
+    names = [
+        node.name
+        for node in nodes
+        if ready_worker_counts.get(node.name) != len(node.worker_indexes) * cell_count
+    ]
     return f"waiting for {', '.join(names)}" if names else ""

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import fcntl
+import itertools
 import logging
 import os
 import struct
@@ -21,6 +22,7 @@ from lomara.consensus.peers import SupervisorClient
 from lomara.consensus.serials import store_node_serial
 from lomara.deployment.node_list import NodeListSelector, NodeListWriter, confirm_node_list
 from lomara.deployment.staged_data import install_staged_data
+from lomara.protocol.cells import ROOT_CELL
 from lomara.protocol.errors import LomaraError
 from lomara.runtime.children import stop_children
 from lomara.runtime.process import run_process
@@ -52,15 +54,13 @@ async def serve_node(directory: Path) -> None:
         supervisors, servers = [], []
         if config.spec.is_coordinator:
             supervisors.append(Service("lomara.consensus.supervisor", config.directory))
-            servers.append(Service("lomara.coordinator.server", config.directory))
-        for index in config.spec.worker_indexes:
-            servers.append(Service("lomara.aggregator.worker", config.directory, index))
         if config.settings.shared_port:
             servers.append(Service("lomara.deployment.shared_port", config.directory))
         logger.info("started", extra={"node": config.name, "roles": config.spec.roles})
         try:
             async with asyncio.TaskGroup() as group:
                 tasks = [group.create_task(item.keep_running()) for item in supervisors + servers]
+                tasks.append(group.create_task(_run_cells(config, servers)))
                 tasks.append(group.create_task(_warn_of_expiry(config)))
                 tasks.append(group.create_task(writer.save_lists()))
                 await _follow_cluster(config, servers, writer)
@@ -69,6 +69,25 @@ async def serve_node(directory: Path) -> None:
         finally:
             for services in (servers, supervisors):
                 await stop_children([item.process for item in services], STOP_TIMEOUT_SECONDS)
+
+
+async def _run_cells(config: NodeConfig, servers: list[Service]) -> None:
+    """Start the servers of each cell, also of one that is added later, and append to `servers`."""
+    async with asyncio.TaskGroup() as group:
+        for cell in itertools.count():
+            while cell >= config.cluster.cell_count:  # It is a file's content.
+                await asyncio.sleep(CLUSTER_POLL_SECONDS)
+            for service in _start_cell(config, cell):
+                servers.append(service)
+                group.create_task(service.keep_running())
+
+
+def _start_cell(config: NodeConfig, cell: int) -> Iterator[Service]:
+    options = () if cell == ROOT_CELL else ("--cell", cell)
+    if config.spec.is_coordinator:
+        yield Service("lomara.coordinator.server", config.directory, *options)
+    for index in config.spec.worker_indexes:
+        yield Service("lomara.aggregator.worker", config.directory, index, *options)
 
 
 async def _warn_of_expiry(config: NodeConfig) -> None:

@@ -1,7 +1,7 @@
 """A node's shared port: `python -m lomara.deployment.shared_port NODE_DIRECTORY`.
 
 A hospital may allow only port 443, so one port leads to the coordinator and to every worker's bulk
-port. The client's ALPN name selects a worker. TLS ends at the selected server, not here.
+port. The client's ALPN names select a cell and a worker. TLS ends at the selected server.
 """
 
 import asyncio
@@ -12,7 +12,7 @@ from pathlib import Path
 
 from lomara.config import COORDINATOR_PORT, NodeConfig, get_bulk_offset, load_node_config
 from lomara.protocol.addresses import parse_address
-from lomara.protocol.gateways import get_worker_protocol_name
+from lomara.protocol.gateways import get_cell_protocol_name, get_worker_protocol_name
 from lomara.runtime.process import run_process
 from lomara.runtime.sockets import create_listening_socket
 
@@ -29,6 +29,13 @@ def select_offset(config: NodeConfig, client_hello: bytes) -> int:
     return COORDINATOR_PORT
 
 
+def select_cell(config: NodeConfig, client_hello: bytes) -> NodeConfig:
+    for cell in range(1, config.cluster.cell_count):
+        if get_cell_protocol_name(cell).encode() in client_hello:
+            return config.select_cell(cell)
+    return config
+
+
 async def _copy_bytes(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
     with contextlib.closing(writer), contextlib.suppress(OSError):
         while data := await reader.read(_BUFFER_BYTES):
@@ -43,7 +50,8 @@ async def _forward_connection(
         async with asyncio.timeout(HELLO_TIMEOUT_SECONDS):
             record = await reader.readexactly(_RECORD_HEADER_BYTES)
             record += await reader.readexactly(int.from_bytes(record[-2:]))
-            host, port = parse_address(config.get_local_address(select_offset(config, record)))
+            address = select_cell(config, record).get_local_address(select_offset(config, record))
+            host, port = parse_address(address)
             server_reader, server_writer = await asyncio.open_connection(
                 host, port, limit=_BUFFER_BYTES
             )

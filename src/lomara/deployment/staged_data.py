@@ -13,6 +13,7 @@ import msgspec
 
 from lomara.config import (
     BOOTSTRAP_FILE_NAME,
+    CELL_DIRECTORY_PREFIX,
     CLUSTER_FILE_NAME,
     DATA_DIRECTORY_NAME,
     NodeConfig,
@@ -27,7 +28,8 @@ from lomara.runtime.files import sync_directory, write_file_atomically
 from lomara.runtime.toml import save_toml
 from lomara.storage.blob_store import BLOB_DIRECTORY_NAME
 
-_DATA_NAMES = (BLOB_DIRECTORY_NAME, ETCD_DIRECTORY_NAME, SEED_FILE_NAME)
+_BLOB_PATTERNS = (BLOB_DIRECTORY_NAME, f"{CELL_DIRECTORY_PREFIX}*")
+_DATA_PATTERNS = (*_BLOB_PATTERNS, ETCD_DIRECTORY_NAME, SEED_FILE_NAME)
 _UNFINISHED_MOVE_FILE_NAME = "unfinished-move"
 _RESTORED_BLOBS_FILE_NAME = "restored-blobs"
 
@@ -92,7 +94,7 @@ def _install_restored_blobs(source: Path, target: Path) -> None:
     if (marker_path := source / _RESTORED_BLOBS_FILE_NAME).exists():
         target.mkdir(parents=True, exist_ok=True)
         if not source.samefile(target):
-            _move_files(_list_data_files(source, [BLOB_DIRECTORY_NAME]), source, target)
+            _move_files(_list_data_files(source, _BLOB_PATTERNS), source, target)
         marker_path.unlink()
 
 
@@ -121,8 +123,8 @@ def _is_seed_used(config: NodeConfig, source: Path) -> bool:
     return False
 
 
-def _list_data_files(directory: Path, names: Sequence[str] = _DATA_NAMES) -> list[Path]:
-    roots = [directory / name for name in names]
+def _list_data_files(directory: Path, patterns: Sequence[str] = _DATA_PATTERNS) -> list[Path]:
+    roots = [path for pattern in patterns for path in directory.glob(pattern)]
     return [path for root in roots for path in (root, *root.rglob("*")) if path.is_file()]
 
 

@@ -6,7 +6,8 @@ from msgspec.structs import replace
 
 from lomara.aggregator.access import AccessPolicy
 from lomara.aggregator.context import IngestContext
-from lomara.aggregator.link import LinkListener, LinkSettings
+from lomara.aggregator.discovery import LinkSettings
+from lomara.aggregator.link import LinkListener
 from lomara.aggregator.tickets import Ticket, decode_site_ticket
 from lomara.gateway.central import CentralClient
 from lomara.gateway.evaluations import HeldEvaluations

@@ -57,6 +57,11 @@ def get_worker_protocol_name(worker_index: int) -> str:
     return f"lomara-worker-{worker_index}."
 
 
+def get_cell_protocol_name(cell: int) -> str:
+    """Return the ALPN name that selects a cell's coordinator or worker instead of the root's."""
+    return f"lomara-cell-{cell}."
+
+
 def get_task_key(task: str, task_id: str) -> str:
     """Identify a task to every gateway without naming it, unless it predates task IDs."""
     return task_id or task

@@ -43,48 +43,16 @@ def get_usable_disk_bytes(directory: Path) -> int:
     return max(0, shutil.disk_usage(directory).free - RESERVED_DISK_BYTES)
 
 
-class BlobStore:
-    """Every method blocks and is thread-safe. With durable=False nothing is fsynced."""
+class BlobReader:
+    """Reads a store without creating or changing its directory."""
 
-    def __init__(self, directory: Path, *, durable: bool = True) -> None:
+    def __init__(self, directory: Path) -> None:
         self.directory = directory
-        self._durable = durable
-        directory.mkdir(parents=True, exist_ok=True)
-        if durable:
-            for ancestor in (directory.parent, directory.parent.parent):
-                with contextlib.suppress(
-                    PermissionError
-                ):  # Only a readable directory can be synced.
-                    sync_directory(ancestor)
 
     def get_path(self, blob_id: str) -> Path:
         if not _BLOB_ID.fullmatch(blob_id):
             raise LomaraError("invalid", f"{blob_id[:100]!r} is not a blob ID")
         return self.directory / blob_id
-
-    def write(self, blob: Blob, data: memoryview) -> None:
-        """Return once the file and its name survive a power loss. `data` has blob.digest."""
-        path = self.get_path(blob.id)
-        if get_usable_disk_bytes(self.directory) < blob.size:
-            raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC), str(self.directory))
-        trailer = _TRAILER.pack(
-            bytes.fromhex(blob.digest), blob.size, FORMAT_VERSION, ~FORMAT_VERSION, _MAGIC
-        )
-        descriptor, temporary_path = tempfile.mkstemp(dir=self.directory, prefix=_TEMPORARY_PREFIX)
-        try:
-            transfer_directly(os.pwritev, descriptor, data, 0)
-            transfer_range(os.pwritev, descriptor, memoryview(trailer), blob.size)
-            if self._durable:
-                start_disk_step(blob.size)  # Without direct I/O, nothing is on the disk yet.
-                os.fsync(descriptor)
-            os.replace(temporary_path, path)
-        except BaseException:
-            Path(temporary_path).unlink(missing_ok=True)
-            raise
-        finally:
-            os.close(descriptor)
-        if self._durable:
-            sync_directory(self.directory)
 
     def read(
         self,
@@ -114,6 +82,45 @@ class BlobStore:
         if compute_digest(data) != digest:
             raise LomaraError("corrupt", f"blob {blob_id} does not match its digest")
         return data
+
+
+class BlobStore(BlobReader):
+    """Every method blocks and is thread-safe. With durable=False nothing is fsynced."""
+
+    def __init__(self, directory: Path, *, durable: bool = True) -> None:
+        super().__init__(directory)
+        self._durable = durable
+        directory.mkdir(parents=True, exist_ok=True)
+        if durable:
+            for ancestor in (directory.parent, directory.parent.parent):
+                with contextlib.suppress(
+                    PermissionError
+                ):  # Only a readable directory can be synced.
+                    sync_directory(ancestor)
+
+    def write(self, blob: Blob, data: memoryview) -> None:
+        """Return once the file and its name survive a power loss. `data` has blob.digest."""
+        path = self.get_path(blob.id)
+        if get_usable_disk_bytes(self.directory) < blob.size:
+            raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC), str(self.directory))
+        trailer = _TRAILER.pack(
+            bytes.fromhex(blob.digest), blob.size, FORMAT_VERSION, ~FORMAT_VERSION, _MAGIC
+        )
+        descriptor, temporary_path = tempfile.mkstemp(dir=self.directory, prefix=_TEMPORARY_PREFIX)
+        try:
+            transfer_directly(os.pwritev, descriptor, data, 0)
+            transfer_range(os.pwritev, descriptor, memoryview(trailer), blob.size)
+            if self._durable:
+                start_disk_step(blob.size)  # Without direct I/O, nothing is on the disk yet.
+                os.fsync(descriptor)
+            os.replace(temporary_path, path)
+        except BaseException:
+            Path(temporary_path).unlink(missing_ok=True)
+            raise
+        finally:
+            os.close(descriptor)
+        if self._durable:
+            sync_directory(self.directory)
 
     def list_ids(self, min_age_seconds: float = 0.0) -> list[str]:
         """Return the blobs that were written at least min_age_seconds ago."""

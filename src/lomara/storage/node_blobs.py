@@ -1,4 +1,8 @@
-"""A worker's access to blobs: its memory, then its node's disk, then the other nodes."""
+"""A worker's access to blobs: its memory, then its node's disk, then the other nodes.
+
+A worker stores, lists and deletes only its own cell's blobs. It reads those of every cell on its
+node's disk, so a blob's holders have the same names in every cell.
+"""
 
 import asyncio
 import contextlib
@@ -7,8 +11,9 @@ import math
 import time
 from collections.abc import Callable, Collection, Iterator
 from functools import partial
+from pathlib import Path
 
-from lomara.config import NodeConfig
+from lomara.config import NodeConfig, get_cell_directory
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.health import WorkerHealth
 from lomara.protocol.link import (
@@ -26,7 +31,7 @@ from lomara.protocol.tensors import compute_digest
 from lomara.protocol.values import Blob
 from lomara.runtime.concurrency import BackgroundTasks, SingleFlight, ThreadPool
 from lomara.runtime.files import sync_directory
-from lomara.storage.blob_store import BLOB_DIRECTORY_NAME, BlobStore
+from lomara.storage.blob_store import BLOB_DIRECTORY_NAME, BlobReader, BlobStore
 from lomara.storage.buffers import BufferPool
 from lomara.storage.disk_threads import DiskThreads
 from lomara.storage.health import SLOW_STEP_SECONDS, FailureDetector, SlownessDetector
@@ -65,6 +70,7 @@ class NodeBlobs:
         send_report: Callable[[Report], None],
     ) -> None:
         self.durable_bytes = 0  # Written and fsynced by this worker.
+        self._config = config
         self._node = config.name
         self._buffers = buffers
         self._get_directory = get_directory
@@ -75,11 +81,10 @@ class NodeBlobs:
         self._overdue_bytes = 0  # Of the largest overdue blob since a probe was fast enough.
         self._is_slow_without_work = False
         self._unreported_times: list[float] = []  # Cluster times.
-        self._store = BlobStore(config.data_directory / BLOB_DIRECTORY_NAME)
+        self._store = BlobStore(self._get_blob_directory(config.cell))
         self._shared_cache = None
-        if config.spec.worker_count > 1:
-            directory = config.spool_directory / "cache"
-            self._shared_cache = SharedCache(directory, buffers, self._threads)
+        if config.total_worker_count > 1:
+            self._shared_cache = SharedCache(config.cache_directory, buffers, self._threads)
         self.memory_cache = MemoryCache(cache_bytes, buffers)
         self.peers = BlobPeers(config)
         self._reads: SingleFlight[memoryview] = SingleFlight()
@@ -92,6 +97,9 @@ class NodeBlobs:
         self._inventory_order: ListBlobs | None = None  # The latest one.
         self._repair_slots = asyncio.Semaphore(MAX_CONCURRENT_REPAIR_COUNT)
         self._tasks = BackgroundTasks()
+
+    def _get_blob_directory(self, cell: int) -> Path:
+        return get_cell_directory(self._config.data_directory, cell) / BLOB_DIRECTORY_NAME
 
     async def close(self) -> None:
         await self._tasks.close()
@@ -229,7 +237,7 @@ class NodeBlobs:
         """Like `load`, but raise "not_found" instead of asking another node."""
         data = self.memory_cache.get(blob.id)
         if data is None:
-            data = await self._reads.run(blob.id, lambda: self._read_copy(blob.id, blob.digest))
+            data = await self._reads.run(blob.id, partial(self._read_any_copy, blob))
             self.memory_cache.add(blob.id, data)
         return data
 
@@ -333,6 +341,25 @@ class NodeBlobs:
             logger.error("%s; this copy no longer counts", error.message)
             self._send_report(CopyLost(blob_id))
             raise LomaraError("not_found", error.message) from error
+
+    async def _read_any_copy(self, blob: Blob) -> memoryview:
+        """Read this cell's copy, or else another cell's, whose own scrub reports any damage."""
+        try:
+            return await self._read_copy(blob.id, blob.digest)
+        except LomaraError as error:
+            if error.code == "not_found" and self._config.cluster.cell_count > 1:
+                with contextlib.suppress(OSError):
+                    data = await self._threads.run(self._find_other_cells_copy, blob)
+                    if data is not None:
+                        return data
+            raise
+
+    def _find_other_cells_copy(self, blob: Blob) -> memoryview | None:
+        for cell in set(range(self._config.cluster.cell_count)) - {self._config.cell}:
+            with contextlib.suppress(LomaraError):
+                reader = BlobReader(self._get_blob_directory(cell))
+                return reader.read(blob.id, blob.digest, self._buffers.allocate)
+        return None
 
     async def _has_intact_copy(self, blob: Blob) -> bool:
         try:

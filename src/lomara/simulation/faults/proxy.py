@@ -42,8 +42,12 @@ class Partition(msgspec.Struct, frozen=True):
 class PartitionProxy:
     """Starts and controls a process for each node that has peer ports, each with its own GIL."""
 
-    def __init__(self, nodes: Sequence[NodeSpec], tunnel_port: int | None = None) -> None:
-        targets: list[NodeSpec | int] = [node for node in nodes if node.peer_base_port is not None]
+    def __init__(
+        self, nodes: Sequence[NodeSpec], tunnel_port: int | None = None, cell_count: int = 1
+    ) -> None:
+        targets: list[tuple[NodeSpec, int] | int] = [
+            (node, cell_count) for node in nodes if node.peer_base_port is not None
+        ]
         targets += filter(None, [tunnel_port])
         self._processes = [
             start_child(
@@ -183,19 +187,23 @@ def _accept_connections(
 
 
 def main() -> None:
-    """Read a node or the tunnel's port, then lists of partitions, and acknowledge each line."""
+    """Read a node and its cell count, or the tunnel's port, then lists of partitions.
+
+    Each line is acknowledged.
+    """
     tune_process()
     filters: list[_Filter] = []
-    target = msgspec.json.Decoder(NodeSpec | int).decode(sys.stdin.readline())
+    target = msgspec.json.Decoder(tuple[NodeSpec, int] | int).decode(sys.stdin.readline())
     if isinstance(target, int):
         listener = socket.create_server((LOOPBACK_HOST, target))
         _start_thread(_accept_connections, listener, "", None, filters)
     else:
-        assert target.peer_base_port is not None
-        for offset in range(target.port_count):
-            listener = socket.create_server((LOOPBACK_HOST, target.peer_base_port + offset))
-            port = target.base_port + offset
-            _start_thread(_accept_connections, listener, target.name, port, filters)
+        node, cell_count = target
+        assert node.peer_base_port is not None
+        for offset in range(node.port_count * cell_count):
+            listener = socket.create_server((LOOPBACK_HOST, node.peer_base_port + offset))
+            port = node.base_port + offset
+            _start_thread(_accept_connections, listener, node.name, port, filters)
     print("ready", flush=True)
     for line in sys.stdin:
         filters[:] = map(_Filter, msgspec.json.decode(line, type=list[Partition]))
