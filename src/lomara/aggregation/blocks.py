@@ -8,12 +8,12 @@ from typing import Any, NamedTuple, TypeVar
 
 import numpy as np
 
-from lomara.aggregation.composition import find_head_tasks
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.tasks import Member
 from lomara.protocol.tensors import Array, Buffer, Layout, TensorEntry, project_name
 from lomara.protocol.tensors.dtypes import DTYPES, get_component_dtype, get_sum_dtype, is_integer
 from lomara.protocol.tensors.layout import LAYOUT_CACHE_SIZE, TensorType, create_layout
+from lomara.protocol.tensors.naming import find_head_tasks
 from lomara.protocol.tensors.norms import BLOCK_SIZE
 from lomara.protocol.tensors.updates import (
     QUANTIZATION_GROUP_SIZE,

@@ -7,7 +7,6 @@ import msgspec
 from lomara.protocol.tasks import Member
 from lomara.protocol.tensors import (
     Buffer,
-    Layout,
     combine_member_tensors,
     parse_job_name,
     parse_layout,
@@ -18,12 +17,10 @@ from lomara.protocol.tensors import (
 from lomara.protocol.tensors.naming import (
     MEMBER_KEY_PREFIX,
     NAMING_KEYS,
+    PREFIXED_TRUNK_KEY,
     encode_member_naming,
     read_member_naming,
 )
-
-# In a merged job's model: the trunk tensors whose names begin like a head's, with `task/`, as JSON.
-_PREFIXED_TRUNK_KEY = MEMBER_KEY_PREFIX + "/trunk"
 
 
 def compose_model(
@@ -43,23 +40,13 @@ def compose_model(
     if len(members) == 1:
         return serialize_tensors(tensors, layouts[0].metadata)
     metadata = dict(set.intersection(*(set(layout.metadata.items()) for layout in layouts)))
-    metadata.pop(_PREFIXED_TRUNK_KEY, None)
+    metadata.pop(PREFIXED_TRUNK_KEY, None)
     for layout, member in zip(layouts, members, strict=True):
         metadata |= encode_member_naming(layout, member)
     prefixes = tuple(f"{member.task}/" for member in members)
     if prefixed_names := [name for name in trunk_names if name.startswith(prefixes)]:
-        metadata[_PREFIXED_TRUNK_KEY] = msgspec.json.encode(prefixed_names).decode()
+        metadata[PREFIXED_TRUNK_KEY] = msgspec.json.encode(prefixed_names).decode()
     return serialize_tensors(tensors, metadata)
-
-
-def find_head_tasks(layout: Layout) -> dict[str, str]:
-    """Map each head tensor of a merged job's model to its task, without the members' patterns.
-
-    A trunk tensor is absent, or maps to a name that no member has.
-    """
-    text = layout.metadata.get(_PREFIXED_TRUNK_KEY, "[]")
-    names = layout.tensors.keys() - msgspec.json.decode(text, type=set[str])
-    return {name: name.partition("/")[0] for name in names if "/" in name}
 
 
 def extract_member(model: Buffer, member: Member, members: Sequence[Member]) -> memoryview:

@@ -30,6 +30,8 @@ NAMING_KEYS = (ORDER_KEY, UNCONFIRMED_ORDER_KEY, TIES_KEY, MODULES_KEY)
 FORMAT_KEY, PYTORCH_FORMAT = "format", "pt"
 # In a merged job's model, this prefix and a task's name have that member's entries as JSON.
 MEMBER_KEY_PREFIX = "lomara.member/"
+# In a merged job's model: the trunk tensors whose names begin like a head's, with `task/`, as JSON.
+PREFIXED_TRUNK_KEY = MEMBER_KEY_PREFIX + "/trunk"
 
 _Value = TypeVar("_Value")
 
@@ -192,3 +194,13 @@ def drop_tied_tensors(trained: Mapping[str, Array], naming: TensorNaming) -> dic
         ):
             del stored[name]
     return stored
+
+
+def find_head_tasks(layout: Layout) -> dict[str, str]:
+    """Map each head tensor of a merged job's model to its task, without the members' patterns.
+
+    A trunk tensor is absent, or maps to a name that no member has.
+    """
+    text = layout.metadata.get(PREFIXED_TRUNK_KEY, "[]")
+    names = layout.tensors.keys() - msgspec.json.decode(text, type=set[str])
+    return {name: name.partition("/")[0] for name in names if "/" in name}

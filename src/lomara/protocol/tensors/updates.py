@@ -84,13 +84,15 @@ def encode_update(
     has no residual: its value replaces the earlier ones, and with them their rounding errors.
     """
     model_layout = parse_layout(model)
-    _check_trained_tensors(model_layout, trained)
+    check_trained_tensors(model_layout, trained)
     layout = get_update_layout(model_layout, encoding)
     output = allocate_file(layout)
     next_residual = {}
     with np.errstate(all="ignore"):
         for name, entry in model_layout.tensors.items():
-            delta = _compute_delta(trained[name], view_tensor(model, entry), entry.dtype)
+            delta = compute_delta(
+                trained[name], view_tensor(model, entry), entry.dtype, slice(None)
+            )
             encoded = view_tensor(output, layout.tensors[name]).reshape(-1)
             if is_integer(entry.dtype):
                 encoded[:] = delta
@@ -113,7 +115,7 @@ def encode_update(
     return EncodedUpdate(output, next_residual)
 
 
-def _check_trained_tensors(model_layout: Layout, trained: Mapping[str, Array]) -> None:
+def check_trained_tensors(model_layout: Layout, trained: Mapping[str, Array]) -> None:
     if undeclared := trained.keys() - model_layout.tensors.keys():
         raise LomaraError("invalid", f"the model has no tensor {format_names(undeclared)}")
     if missing := model_layout.tensors.keys() - trained.keys():
@@ -137,10 +139,12 @@ def _is_compatible(dtype: str, entry: TensorEntry) -> bool:
     )
 
 
-def _compute_delta(trained: Array, base: Array, dtype: str) -> Array:
+def compute_delta(trained: Array, base: Array, dtype: str, elements: slice) -> Array:
+    """Return these elements of the flat difference, without a copy of the others."""
     work_dtype = DTYPES["I64" if is_integer(dtype) else get_sum_dtype(dtype)]
-    delta = trained.astype(work_dtype, order="C").reshape(-1)
-    delta -= base.reshape(-1).astype(work_dtype, copy=False)
+    values = trained.reshape(-1) if trained.flags.c_contiguous else trained.flat
+    delta: Array = values[elements].astype(work_dtype)
+    delta -= base.reshape(-1)[elements].astype(work_dtype, copy=False)
     return delta
 
 

@@ -1,0 +1,249 @@
+"""The encoder of `quantized` streams. It is unbiased, so it keeps no residual.
+
+It reads its input twice, one chunk at a time: to measure each chunk, and to round it.
+"""
+
+import math
+from collections.abc import Callable, Container, Iterator, Mapping
+from typing import NamedTuple
+
+import numpy as np
+
+from lomara.protocol.errors import LomaraError
+from lomara.protocol.quantization import QuantizedSize, compute_noise_factor
+from lomara.protocol.tensors.dtypes import DTYPES, Array, get_delta_dtype, is_integer
+from lomara.protocol.tensors.layout import Buffer, Layout, parse_layout, view_tensor
+from lomara.protocol.tensors.levels import CHUNK_SIZE, LEVELS_HEADER, compress_bytes, encode_levels
+from lomara.protocol.tensors.norms import sum_block_squares
+from lomara.protocol.tensors.quantized import (
+    CHUNK_HEADER,
+    EXACT_HEADER,
+    EXACT_KINDS,
+    MAGIC,
+    ROUNDED_HEADER,
+    ROUNDED_KIND,
+    STREAM_HEADER,
+    Segment,
+    count_components,
+    list_segments,
+)
+from lomara.protocol.tensors.rate_allocation import (
+    MAX_STRIDE,
+    ChunkPlan,
+    RateAllocator,
+    measure_chunk,
+)
+from lomara.protocol.tensors.updates import check_trained_tensors, compute_delta
+
+# Consecutive tensors share a chunk while they have at most this many values together.
+_MAX_SHARED_LENGTH = 2048
+# A chunk's headers, with that of one DEFLATE block.
+_CHUNK_OVERHEAD_BYTES = CHUNK_HEADER.size + ROUNDED_HEADER.size + LEVELS_HEADER.size + 5
+# Every stream may use this many more bytes, so that a tiny model keeps its precision.
+_MIN_LEVEL_BYTES = 256
+# A stream whose rounded chunks miss their size by more than this factor is encoded again.
+_SIZE_TOLERANCE = 1.125
+_MAX_ATTEMPT_COUNT = 12
+_MIN_SCALE = float(np.finfo(np.float32).tiny)
+_MAX_MAGNITUDE = 1e30  # Leaves room for a stride and a step in float32.
+
+# Returns the flat real components [start:end] of a named tensor.
+ComponentReader = Callable[[str, int, int], Array]
+
+
+class _Part(NamedTuple):
+    name: str
+    start: int
+    end: int
+
+
+class _ChunkSource(NamedTuple):
+    parts: list[_Part]
+    exact_dtype: str | None  # A key of EXACT_KINDS. None: it is rounded.
+
+    @property
+    def length(self) -> int:
+        return sum(part.end - part.start for part in self.parts)
+
+
+def _choose_exact_dtype(
+    model_layout: Layout, segment: Segment, name: str, statistic_names: Container[str], is_sum: bool
+) -> str | None:
+    if segment.is_integer and not is_sum:
+        return get_delta_dtype(model_layout.tensors[name].dtype, "native")
+    if segment.is_integer or name in statistic_names:
+        return "F64" if segment.sum_dtype == np.float64 else "F32"
+    return None
+
+
+def _list_sources(
+    model_layout: Layout, statistic_names: Container[str], is_sum: bool
+) -> Iterator[_ChunkSource]:
+    for segment in list_segments(model_layout):
+        sources: list[_ChunkSource] = []
+        last_length = 0
+        for name in segment.names:
+            dtype = _choose_exact_dtype(model_layout, segment, name, statistic_names, is_sum)
+            length = count_components(model_layout, name)
+            last_length += length
+            if sources and sources[-1].exact_dtype == dtype and last_length <= _MAX_SHARED_LENGTH:
+                sources[-1].parts.append(_Part(name, 0, length))
+                continue
+            last_length = length
+            for start in range(0, length, CHUNK_SIZE):
+                part = _Part(name, start, min(start + CHUNK_SIZE, length))
+                sources.append(_ChunkSource([part], dtype))
+        yield from sources
+
+
+def measure_quantized_size(
+    model_layout: Layout, statistic_names: Container[str], *, is_sum: bool = False
+) -> QuantizedSize:
+    value_count, fixed_bytes = 0, STREAM_HEADER.size + _MIN_LEVEL_BYTES
+    for source in _list_sources(model_layout, statistic_names, is_sum):
+        fixed_bytes += _CHUNK_OVERHEAD_BYTES
+        if source.exact_dtype is None:
+            value_count += source.length
+        else:
+            size = source.length * DTYPES[source.exact_dtype].itemsize
+            fixed_bytes += size + size // 1024  # DEFLATE expands incompressible data slightly.
+    return QuantizedSize(value_count, fixed_bytes)
+
+
+def encode_exact_chunk(values: Array, dtype: str) -> bytes:
+    body = compress_bytes(values.astype(DTYPES[dtype]).tobytes())
+    header = CHUNK_HEADER.pack(values.size, EXACT_KINDS[dtype]) + EXACT_HEADER.pack(len(body))
+    return header + body
+
+
+def encode_rounded_chunk(
+    values: Array, plan: ChunkPlan, generator: np.random.Generator
+) -> tuple[bytes, float]:
+    """Return the chunk, and the sum of squares of what it decodes to."""
+    scale = float(np.float32(max(plan.stride * plan.step, _MIN_SCALE)))
+    first_index = int(generator.integers(plan.stride))
+    samples = values[first_index :: plan.stride] / np.float32(scale / plan.stride)
+    # Adding the random numbers before the floor would round small samples away.
+    levels = np.trunc(samples)
+    samples -= levels
+    levels += np.copysign(generator.random(samples.size, np.float32) < np.abs(samples), samples)
+    header = CHUNK_HEADER.pack(values.size, ROUNDED_KIND)
+    header += ROUNDED_HEADER.pack(plan.stride, first_index, scale)
+    return header + encode_levels(levels), scale**2 * sum_block_squares(levels)
+
+
+class Quantizer:
+    """Encodes one update or sum. Raises LomaraError if a value is not finite."""
+
+    def __init__(
+        self,
+        model_layout: Layout,
+        read_components: ComponentReader,
+        statistic_names: Container[str] = (),
+        *,
+        is_sum: bool = False,
+        allows_strides: bool = True,
+    ) -> None:
+        self._layout, self._read_components = model_layout, read_components
+        self._sources = list(_list_sources(model_layout, statistic_names, is_sum))
+        self._exact_chunks: dict[int, bytes] = {}  # By index in _sources.
+        self._square_sum = self._exact_square_sum = 0.0
+        statistics = []
+        for index, source in enumerate(self._sources):
+            values = self._read_values(source)
+            square_sum = self._sum_squares(source, values)
+            self._square_sum += square_sum
+            if source.exact_dtype is None:
+                statistics.append(measure_chunk(values, self._get_row_length(source)))
+            else:
+                self._exact_square_sum += square_sum
+                self._exact_chunks[index] = encode_exact_chunk(values, source.exact_dtype)
+        self._value_count = sum(item.length for item in statistics)
+        self._allocator = RateAllocator(statistics, MAX_STRIDE if allows_strides else 1)
+
+    def encode(
+        self,
+        bits_per_parameter: float,
+        max_bytes: float = math.inf,
+        generator: np.random.Generator | None = None,
+    ) -> bytes:
+        """Return a stream of about that rate. Raise LomaraError if none fits max_bytes."""
+        generator = generator or np.random.default_rng()
+        rounded_count = len(self._sources) - len(self._exact_chunks)
+        overhead_bytes = STREAM_HEADER.size + rounded_count * _CHUNK_OVERHEAD_BYTES
+        overhead_bytes += sum(map(len, self._exact_chunks.values()))
+        target_bytes = self._value_count * bits_per_parameter / 8 + _MIN_LEVEL_BYTES
+        max_level_bytes = min(_SIZE_TOLERANCE * target_bytes, max_bytes - overhead_bytes)
+        target_bytes = min(target_bytes, max_level_bytes / math.sqrt(_SIZE_TOLERANCE))
+        bit_count, plans = 8 * target_bytes, None
+        for attempt in range(_MAX_ATTEMPT_COUNT):
+            plans = self._allocator.plan_chunks(bit_count)
+            stream = self._round_chunks(plans, compute_noise_factor(bits_per_parameter), generator)
+            level_bytes = max(len(stream) - overhead_bytes, 1)
+            # Clustered values take fewer bits than their histogram predicts.
+            is_wasteful = attempt == 0 and _SIZE_TOLERANCE * level_bytes < target_bytes
+            if level_bytes <= max_level_bytes and not is_wasteful:
+                return stream
+            bit_count *= min(target_bytes / level_bytes, 2.0) * 0.9**attempt
+        if len(stream) > max_bytes:
+            raise LomaraError("too_large", f"no quantized stream fits {max_bytes=}")
+        return stream
+
+    def _round_chunks(
+        self, plans: list[ChunkPlan], noise_factor: float, generator: np.random.Generator
+    ) -> bytes:
+        remaining_plans, chunks, square_sum = iter(plans), [], self._exact_square_sum
+        for index, source in enumerate(self._sources):
+            if (chunk := self._exact_chunks.get(index)) is None:
+                values, plan = self._read_values(source), next(remaining_plans)
+                chunk, chunk_square_sum = encode_rounded_chunk(values, plan, generator)
+                square_sum += chunk_square_sum
+            chunks.append(chunk)
+        # After an unlucky draw, a larger declared norm keeps the stream valid.
+        norm = max(math.sqrt(self._square_sum), 1.001 * math.sqrt(square_sum) / noise_factor)
+        return b"".join([STREAM_HEADER.pack(MAGIC, norm), *chunks])
+
+    def _read_values(self, source: _ChunkSource) -> Array:
+        with np.errstate(all="ignore"):
+            arrays = [self._read_components(*part) for part in source.parts]
+            values = arrays[0] if len(arrays) == 1 else np.concatenate(arrays)
+            return values if source.exact_dtype else values.astype(np.float32, copy=False)
+
+    def _sum_squares(self, source: _ChunkSource, values: Array) -> float:
+        """Integers count as 0."""
+        if is_integer(self._layout.tensors[source.parts[0].name].dtype):
+            return 0.0
+        with np.errstate(all="ignore"):
+            if (square_sum := sum_block_squares(values)) < _MAX_MAGNITUDE**2:
+                return square_sum
+        ends = np.cumsum([part.end - part.start for part in source.parts])
+        name = source.parts[np.searchsorted(ends, np.abs(values).argmax(), "right")].name
+        raise LomaraError(
+            "invalid", f"the delta of tensor {name!r} has NaN, infinity or a norm over 1e30"
+        )
+
+    def _get_row_length(self, source: _ChunkSource) -> int:
+        shape = self._layout.tensors[source.parts[0].name].shape
+        extents = [extent for extent in shape if extent > 1]
+        return extents[-1] if len(extents) > 1 else 1
+
+
+def create_update_quantizer(
+    model: Buffer,
+    trained: Mapping[str, Array],
+    statistic_names: Container[str] = (),
+    *,
+    allows_strides: bool = True,
+) -> Quantizer:
+    """Prepare to encode `trained` minus the safetensors file `model`, as encode_update does."""
+    layout = parse_layout(model)
+    check_trained_tensors(layout, trained)
+
+    def read_delta(name: str, start: int, end: int) -> Array:
+        entry = layout.tensors[name]
+        width = 2 if entry.dtype == "C64" else 1
+        elements = slice(start // width, end // width)
+        delta = compute_delta(trained[name], view_tensor(model, entry), entry.dtype, elements)
+        return delta.view(np.float32) if width == 2 else delta
+
+    return Quantizer(layout, read_delta, statistic_names, allows_strides=allows_strides)

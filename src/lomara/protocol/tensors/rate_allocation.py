@@ -1,0 +1,172 @@
+"""Choosing each chunk's stride and step, for the least total variance at a given number of bits.
+
+A chunk sends every stride-th value, rounded stochastically to a multiple of its step. With
+`variance` and `bits` for rounding all of its values, it has the variance
+(stride - 1) * sum of squares + stride * variance, and bits / stride. Each chunk minimizes its
+variance plus one common price for each bit. See journal/update-codec.md.
+"""
+
+import math
+from collections.abc import Sequence
+from functools import cache, lru_cache
+from typing import NamedTuple
+
+import numpy as np
+
+from lomara.protocol.tensors.dtypes import Array
+
+MAX_STRIDE = 255
+# A histogram bin is a float32's exponent and the first 2 bits of its fraction.
+_BIN_SHIFT = 21
+_BINS_PER_OCTAVE = 4
+_BIN_COUNT = 20 * _BINS_PER_OCTAVE  # Down from the largest value's. Smaller values count as 0.
+# The candidate steps, relative to the lower edge of the power of 2 that has the largest value. The
+# least keeps every level within MAX_LEVEL.
+_STEPS = 2.0 ** (np.arange(-13 * 4, 8 * 4 + 1) / 4)
+_MAX_EXACT_LEVEL = 8  # The entropy of larger levels is estimated by their bit length.
+_CLASS_COUNT = _MAX_EXACT_LEVEL + 13
+_POINTS_PER_BIN = 8
+# The range of the search for the price of a bit, relative to the sum of squares over the bits.
+_MIN_PRICE_OCTAVE, _MAX_PRICE_OCTAVE = -48, 16
+_SEARCH_ITERATION_COUNT = 10
+
+
+class ChunkStatistics(NamedTuple):
+    length: int
+    row_length: int  # The last extent of its tensor.
+    unit: float  # The largest power of 2 that is no larger than its largest magnitude.
+    histogram: Array  # Of the magnitudes below 2 * unit, in _BIN_COUNT bins.
+
+
+class ChunkPlan(NamedTuple):
+    stride: int
+    step: float
+
+
+def measure_chunk(values: Array, row_length: int) -> ChunkStatistics:
+    """`values` are finite float32 numbers."""
+    bins = (values.view(np.uint32) << 1) >> (_BIN_SHIFT + 1)
+    counts = np.bincount(bins, minlength=_BINS_PER_OCTAVE)
+    counts[:_BINS_PER_OCTAVE] = 0  # Zeros and subnormal values.
+    exponent = (counts.size - 1) // _BINS_PER_OCTAVE
+    end = _BIN_COUNT + (exponent + 1) * _BINS_PER_OCTAVE
+    padded = np.zeros(end, np.float32)
+    padded[_BIN_COUNT : _BIN_COUNT + counts.size] = counts
+    histogram = padded[end - _BIN_COUNT :].copy()
+    return ChunkStatistics(values.size, row_length, 2.0 ** (exponent - 127), histogram)
+
+
+class _BinTables(NamedTuple):
+    """Means over the values of each bin."""
+
+    squares: Array  # [bin]
+    variances: Array  # [bin, step]
+    class_odds: Array  # [bin, step * class]: the probability of each class of nonzero level.
+    class_bits: Array  # [class]: those of the sign and of the level within its class.
+
+
+@cache
+def _create_bin_tables() -> _BinTables:
+    octaves, quarters = np.divmod(np.arange(_BIN_COUNT), _BINS_PER_OCTAVE)
+    points = (np.arange(_POINTS_PER_BIN) + 0.5) / _POINTS_PER_BIN
+    fractions = 1 + (quarters[:, None] + points) / _BINS_PER_OCTAVE
+    magnitudes = fractions * 2.0 ** (octaves - octaves[-1])[:, None]
+    lower, odds = np.divmod(magnitudes[:, :, None] / _STEPS, 1.0)
+    variances = (odds * (1 - odds)).mean(axis=1) * _STEPS**2
+    class_odds = np.zeros((_BIN_COUNT, _STEPS.size, _CLASS_COUNT + 1))
+    bins, _, steps = np.indices(lower.shape)
+    for levels, level_odds in ((lower, 1 - odds), (lower + 1, odds)):
+        octave = np.log2(np.maximum(levels / _MAX_EXACT_LEVEL, 1)).astype(int)
+        classes = np.minimum(levels, _MAX_EXACT_LEVEL).astype(int) + octave
+        np.add.at(class_odds, (bins, steps, classes), level_odds / _POINTS_PER_BIN)
+    class_octaves = np.arange(1, _CLASS_COUNT + 1) - _MAX_EXACT_LEVEL
+    class_bits = 1 + np.where(class_octaves < 0, 0, class_octaves + math.log2(_MAX_EXACT_LEVEL))
+    nonzero_odds = class_odds[:, :, 1:].reshape(_BIN_COUNT, -1)
+    return _BinTables((magnitudes**2).mean(axis=1), variances, nonzero_odds, class_bits)
+
+
+def _estimate_bits(chunk: ChunkStatistics) -> Array:
+    """Return the entropy of the chunk's levels at each step."""
+    tables = _create_bin_tables()
+    counts = (chunk.histogram @ tables.class_odds).reshape(_STEPS.size, _CLASS_COUNT)
+    all_counts = np.column_stack([chunk.length - counts.sum(axis=1), counts]).clip(1e-12)
+    entropy = -(all_counts * np.log2(all_counts / chunk.length)).sum(axis=1)
+    bits: Array = entropy + counts @ tables.class_bits
+    return bits.clip(1e-12)
+
+
+@lru_cache(maxsize=1024)
+def _list_nearest_strides(row_length: int) -> Array:
+    """Map each stride to the nearest one that does not sample the same columns in every row."""
+    strides = np.array([x for x in range(1, MAX_STRIDE + 1) if math.gcd(x, row_length) == 1])
+    ratios = np.arange(MAX_STRIDE + 1).clip(1)[:, None] / strides
+    nearest: Array = strides[np.abs(np.log(ratios)).argmin(axis=1)]
+    return nearest.astype(np.uint8)
+
+
+class _Choice(NamedTuple):
+    strides: Array  # By chunk.
+    steps: Array  # By chunk, as in _STEPS.
+    bit_count: float
+    variance: float
+
+
+def _interpolate_choices(below: _Choice, above: _Choice, bit_count: float) -> _Choice:
+    """Return the steps between those of two choices with equal strides that take bit_count."""
+    if not below.bit_count < bit_count < above.bit_count:
+        return below
+    fraction = (bit_count - below.bit_count) / (above.bit_count - below.bit_count)
+    steps = below.steps * (above.steps / below.steps) ** fraction
+    variance = below.variance + fraction * (above.variance - below.variance)
+    return _Choice(below.strides, steps, bit_count, variance)
+
+
+class RateAllocator:
+    def __init__(self, chunks: Sequence[ChunkStatistics], max_stride: int = MAX_STRIDE) -> None:
+        tables = _create_bin_tables()
+        histograms = np.array([chunk.histogram for chunk in chunks]).reshape(-1, _BIN_COUNT)
+        self._units = np.array([chunk.unit for chunk in chunks])
+        squared_units = self._units[:, None] ** 2
+        self._squares = histograms @ tables.squares[:, None] * squared_units
+        self._variances = histograms @ tables.variances * squared_units
+        self._bits = np.array(list(map(_estimate_bits, chunks))).reshape(self._variances.shape)
+        nearest = [_list_nearest_strides(chunk.row_length) for chunk in chunks]
+        self._nearest_strides = np.array(nearest, np.uint8).reshape(-1, MAX_STRIDE + 1)
+        # A stride that leaves few samples would make the update's norm erratic.
+        self._max_strides = np.array([x.length // 16 for x in chunks]).clip(1, max_stride)[:, None]
+
+    def plan_chunks(self, bit_count: float) -> list[ChunkPlan]:
+        """Return the plans with the least variance that are expected to take bit_count."""
+        # A change of strides makes the bits jump, so both sides of the jump get their best steps.
+        choices = [
+            _interpolate_choices(*self._search_price(bit_count, choice.strides), bit_count)
+            for choice in self._search_price(bit_count, None)
+        ]
+        best = min(choices, key=lambda choice: (choice.bit_count > bit_count + 1, choice.variance))
+        return list(map(ChunkPlan, best.strides.tolist(), (best.steps * self._units).tolist()))
+
+    def _search_price(self, bit_count: float, strides: Array | None) -> tuple[_Choice, _Choice]:
+        """Return the nearest choices below and above bit_count."""
+        center = math.log2(self._squares.sum() / max(bit_count, 1.0) + 1e-300)
+        low, high = center + _MIN_PRICE_OCTAVE, center + _MAX_PRICE_OCTAVE
+        for _ in range(_SEARCH_ITERATION_COUNT):
+            middle = (low + high) / 2
+            if self._choose_steps(2.0**middle, strides).bit_count > bit_count:
+                low = middle
+            else:
+                high = middle
+        return self._choose_steps(2.0**high, strides), self._choose_steps(2.0**low, strides)
+
+    def _choose_steps(self, price: float, fixed_strides: Array | None) -> _Choice:
+        """`price` is the variance that one bit is worth."""
+        if fixed_strides is None:
+            energies = self._squares + self._variances + 1e-300
+            ideal_strides = np.minimum(np.sqrt(price * self._bits / energies), self._max_strides)
+            indices = np.rint(ideal_strides).astype(np.intp)
+            strides = np.take_along_axis(self._nearest_strides, indices, axis=1)
+        else:
+            strides = np.broadcast_to(fixed_strides[:, None], self._bits.shape)
+        bits = self._bits / strides
+        variances = (strides - 1) * self._squares + strides * self._variances
+        best = np.arange(len(bits)), (variances + price * bits).argmin(axis=1)
+        return _Choice(strides[best], _STEPS[best[1]], bits[best].sum(), variances[best].sum())
