@@ -119,12 +119,7 @@ async def test_gateway_fsyncs_a_held_update(
     await wait_in_thread(lambda: ".update\n" in log_path.read_text())
 
 
-class UploadRestartedError(Exception):
-    pass
-
-
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=UploadRestartedError, reason="K28")
 async def test_partial_upload_resumes_after_a_restart(client, start_gateway, create_box):
     gateway = await asyncio.to_thread(start_gateway, "partial")
     submit_task(client, "partial")
@@ -150,8 +145,7 @@ async def test_partial_upload_resumes_after_a_restart(client, start_gateway, cre
         with contextlib.suppress(LomaraError):  # The worker may not have its leader yet.
             return [await send_first_half()]
 
-    if await wait_until_async(resume_upload, timeout=60, interval=0.2) == [0]:
-        raise UploadRestartedError
+    assert await wait_until_async(resume_upload, timeout=60, interval=0.2) == [request.size // 2]
 
 
 def test_files_of_a_removed_worker_are_moved_durably(tmp_path, monkeypatch):

@@ -51,14 +51,14 @@ def submit_task(client, model=UPDATE, **fields):
     client.submit_task(TaskSpec(name="task", tenant="tenant", **keys | fields), model)
 
 
-async def start_box(stack, cluster, name, uplink_mbps, host, node=None):
+async def start_box(stack, cluster, name, uplink_mbps, host, node=None, features=()):
     """The box runs until `stack` closes. It connects to `node` first, or to its site's gateway."""
     profile = load_profile(cluster.directory.fleet_directory)
     connector = Connector(profile.coordinators, profile.credentials.create_client_context())
     if node:
         address = cluster.config.get_node(node).get_public_address(get_control_offset(0))
         connector.control_addresses = [address]
-    capacity = Capacity(1, 1.0, uplink_mbps, 1000.0, ("data",), ("trainer",))
+    capacity = Capacity(1, 1.0, uplink_mbps, 1000.0, ("data",), ("trainer",), features=features)
     box = Box(name, "site", capacity, host, await stack.enter_async_context(connector))
     stack.callback(asyncio.create_task(box.run()).cancel)
     return box

@@ -84,6 +84,7 @@ class Box:
             self.connected,
             self._send_evaluation,
             self._unanswered.resolve_earlier_updates,
+            self._send_message,
         )
         self._connection: ControlConnection | None = None
         self._deferred_messages: list[BoxMessage] = []  # Produced between Hello and Welcome.
@@ -252,6 +253,8 @@ class Box:
         for deferred_message in self._deferred_messages:
             self._write_message(connection, deferred_message)
         await self._stop_leases(welcome.revoked, "revoked")
+        for lease in (*self._leases.values(), *self._unanswered.list_leases()):
+            lease.report_extension()
         while True:
             message = await connection.receive_message()
             if isinstance(message, Grant):

@@ -7,6 +7,7 @@ from collections.abc import Awaitable, Callable, Collection
 from dataclasses import dataclass
 from functools import partial
 
+from lomara.agent.outages import OutageTimer
 from lomara.agent.pacing import DeadlineUnreachableError, Link, Pacer
 from lomara.agent.redelivery import Redelivery
 from lomara.agent.work import (
@@ -18,7 +19,7 @@ from lomara.agent.work import (
     Work,
     WorkError,
 )
-from lomara.protocol.box import MEMBER_ERROR_PREFIX, Evaluation, Grant, Receipt, Rejection
+from lomara.protocol.box import MEMBER_ERROR_PREFIX, Evaluation, Extend, Grant, Receipt, Rejection
 from lomara.protocol.clock import REAL_TIME_CLOCK, ClusterClock
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.gateways import split_gateway_address
@@ -42,6 +43,7 @@ class LeaseContext:
     connected: asyncio.Event
     send_evaluation: Callable[[Evaluation], Awaitable[None]]
     resolve_earlier_updates: Callable[[Grant], Awaitable[None]]
+    send_extension: Callable[[Extend], None]
     clock: ClusterClock = REAL_TIME_CLOCK
     home_bulk_address: str = ""
     accepts_member_sample_counts: bool = False  # As in the latest Welcome.
@@ -100,7 +102,13 @@ class Lease:
         min_upload_bytes = grant.model_size * MIN_UPDATE_FRACTIONS[grant.encoding] * grant.train
         uplink_rate = context.clock.to_real_rate(max_uplink_mbps * BYTES_PER_MEGABIT)
         self._work_deadline = self._deadline - (min_upload_bytes and min_upload_bytes / uplink_rate)
-        self._timer = self._schedule_expiry(self._work_deadline)
+        self._is_work_done = False
+        self._timer = self._schedule_expiry()
+        self._outages = OutageTimer(
+            context.clock.to_real_seconds(grant.max_extension_seconds),
+            self._extend_deadline,
+            lambda: not (self.uplink_mbps or self.task.done()),
+        )
         self.task = asyncio.create_task(self._run_phases())
         self.task.add_done_callback(self._finish)
 
@@ -144,15 +152,32 @@ class Lease:
         else:
             self._resume_address = previous_address
 
+    def report_extension(self) -> None:
+        """Call after each Welcome too, since the message may have been lost."""
+        if self._outages.lost_seconds:
+            seconds = self._context.clock.to_cluster_seconds(self._outages.lost_seconds)
+            self._context.send_extension(Extend(self.grant.lease, round(seconds, 3)))
+
+    def _extend_deadline(self, seconds: float) -> None:
+        self._deadline += seconds
+        self._work_deadline += seconds
+        for pacer in filter(None, (self._download_pacer, self._upload_pacer)):
+            pacer.deadline += seconds
+        if not self.task.done():
+            self._timer.cancel()
+            self._timer = self._schedule_expiry()
+        self.report_extension()
+
     async def wait_for_answer(self) -> Receipt | Rejection | None:
         """Return a worker's answer to the uploaded update, or None if none can give one."""
         if self._upload is None:
             return None
         context, (request, update, upload) = self._context, self._upload
         resend_update = partial(self._resend_update, request, update)
-        return await Redelivery(context.connected, self._deadline, resend_update).wait_for_answer(
-            upload
+        redelivery = Redelivery(
+            context.connected, lambda: self._deadline, self._outages, resend_update
         )
+        return await redelivery.wait_for_answer(upload)
 
     async def _resend_update(
         self, request: Upload, update: Update, failed_address: str
@@ -172,6 +197,9 @@ class Lease:
             async with asyncio.timeout(None) as self._resend_timeout:
                 with Pacer(link, 0.0, update.size, self._deadline, context.clock) as pacer:
                     pacer.start_recovery()
+                    self._upload_pacer = pacer
+                    pacer.record_failure(update.size)
+                    self._outages.record_failure(pacer, 0.0)
                     return await context.transfers.upload(
                         get_addresses,
                         request,
@@ -179,6 +207,8 @@ class Lease:
                         pacer.acquire,
                         pacer.set_offset,
                         is_earlier_release=self._is_earlier_release,
+                        offsets={failed_address: update.size},
+                        can_return=self._can_return,
                     )
         except TimeoutError:
             raise LomaraError("forbidden", "the lease was abandoned during a resend") from None
@@ -194,12 +224,14 @@ class Lease:
             self._active_seconds += self._context.clock.to_cluster_seconds(now - self._active_time)
         self._active_time = now
 
-    def _schedule_expiry(self, deadline: float) -> asyncio.TimerHandle:
+    def _schedule_expiry(self) -> asyncio.TimerHandle:
+        deadline = self._deadline if self._is_work_done else self._work_deadline
         delay = deadline - time.monotonic()
         return asyncio.get_running_loop().call_later(delay, self.stop, "expired")
 
     def _finish(self, task: asyncio.Task[Outcome]) -> None:
         self._timer.cancel()
+        self._outages.stop()
         self._end_phase()
         try:
             self.outcome = task.result()
@@ -235,7 +267,8 @@ class Lease:
         result = await self.work.compute_result()
         self._end_phase()
         self._timer.cancel()
-        self._timer = self._schedule_expiry(self._deadline)
+        self._is_work_done = True
+        self._timer = self._schedule_expiry()
         if result.update is None:
             await self._send_metrics(result.metrics)
             return "evaluated"
@@ -265,6 +298,12 @@ class Lease:
             if not addresses:
                 raise LomaraError("forbidden", "the site requires a gateway, and the box has none")
         return addresses
+
+    def _can_return(self, bulk_address: str) -> bool:
+        """With min_sum_size, an update at a gateway that the lease has left may find no sum."""
+        if self._context.has_min_sum_size:
+            return bulk_address in (self._bulk_address, self._resume_address)
+        return not self._context.requires_gateway or bool(split_gateway_address(bulk_address)[0])
 
     def _is_earlier_release(self, bulk_address: str) -> bool:
         """Only the box's own worker states this, so a site's other gateways are taken to match."""
@@ -297,7 +336,9 @@ class Lease:
                 consume_part,
                 pacer.acquire,
                 grant.model_size,
+                partial(self._outages.record_failure, pacer),
             )
+        self._outages.stop()
         if hasher.hexdigest() != grant.model_digest:
             raise LomaraError(
                 "corrupt",
@@ -343,6 +384,8 @@ class Lease:
                     grant.lease,
                     is_exclusive=context.has_min_sum_size,
                     is_earlier_release=self._is_earlier_release,
+                    on_failure=partial(self._outages.record_failure, pacer),
+                    can_return=self._can_return,
                 )
         finally:
             self.is_body_sent |= pacer.moved_bytes >= size

@@ -87,7 +87,9 @@ class Pacer:
         self.is_recovering = False
         self._link = link
         self._size = size
-        self._deadline = deadline
+        self.deadline = deadline
+        self.grace_seconds = 0.0  # By which `deadline` may yet move while is_behind.
+        self._failure_offset = -1  # The greatest at which an attempt has failed.
         self._bytes_per_megabit = clock.to_real_rate(BYTES_PER_MEGABIT)
         self._max_rate = (max_mbps or slice_mbps) * self._bytes_per_megabit
         self._rate = 0.0  # Bytes per real second.
@@ -119,10 +121,21 @@ class Pacer:
         self._window_start_bytes += offset - self.moved_bytes
         self.moved_bytes = offset
 
+    def record_failure(self, offset: int) -> None:
+        self._failure_offset = max(self._failure_offset, offset)
+
+    @property
+    def is_behind(self) -> bool:
+        """Whether it has yet to pass the byte at which an attempt failed."""
+        return self.moved_bytes <= self._failure_offset
+
+    def _get_last_time(self) -> float:
+        return self.deadline + self.grace_seconds if self.is_behind else self.deadline
+
     def can_restart(self) -> bool:
         """Whether the whole transfer would still meet its deadline at its present slice."""
         rate = self.slice_mbps * self._bytes_per_megabit
-        return not self.moved_bytes or self._size <= rate * (self._deadline - time.monotonic())
+        return not self.moved_bytes or self._size <= rate * (self.deadline - time.monotonic())
 
     def set_rate(self, limit_mbps: float, mbps: float) -> None:
         self._advance()
@@ -162,7 +175,7 @@ class Pacer:
         if self._rate:
             seconds = self._owed_bytes / self._rate
         else:
-            seconds = self._deadline - self._rate_time - unsent_bytes / self._max_rate
+            seconds = self._get_last_time() - self._rate_time - unsent_bytes / self._max_rate
             if seconds < _MIN_SLEEP_SECONDS:
                 raise DeadlineUnreachableError
         loop = asyncio.get_running_loop()
@@ -179,7 +192,7 @@ class Pacer:
             self._waiter.set_result(None)
 
     def _check_deadline(self, now: float, remaining_bytes: int) -> None:
-        remaining_seconds = self._deadline - now
+        remaining_seconds = self._get_last_time() - now
         if remaining_bytes > self._max_rate * (remaining_seconds + self._link.chunk_seconds):
             raise DeadlineUnreachableError
         elapsed_seconds = now - self._window_start_time

@@ -6,6 +6,7 @@ import random
 import time
 from collections.abc import Awaitable, Callable
 
+from lomara.agent.outages import OutageTimer
 from lomara.agent.pacing import DeadlineUnreachableError
 from lomara.protocol.box import Receipt, Rejection
 from lomara.protocol.errors import RETRYABLE_CODES, LomaraError
@@ -25,18 +26,20 @@ _MAX_QUERY_DELAY_SECONDS = 4.0
 class Redelivery:
     """Sends the update again, and meanwhile asks the failed worker, which may return with it.
 
-    `connected` is set while the box has a control connection, which implies a leader. `deadline`
-    is the lease's, as a time.monotonic() value. resend_update takes the failed worker's address.
+    `connected` is set while the box has a control connection, which implies a leader. get_deadline
+    returns the lease's, a time.monotonic() value. resend_update takes the failed worker's address.
     """
 
     def __init__(
         self,
         connected: asyncio.Event,
-        deadline: float,
+        get_deadline: Callable[[], float],
+        outages: OutageTimer,
         resend_update: Callable[[str], Awaitable[CompletedUpload]],
     ) -> None:
         self._connected = connected
-        self._deadline = deadline
+        self._get_deadline = get_deadline
+        self._outages = outages
         self._resend_update = resend_update
         self._resend_count = 0
 
@@ -54,14 +57,19 @@ class Redelivery:
             asyncio.create_task(self._query_until_held(upload)),
             asyncio.create_task(self._resend(upload.address)),
         ]
+        pending = set(tasks)
+        self._outages.record_failure(None, 0.0)
         try:
-            with contextlib.suppress(TimeoutError):
-                timeout_seconds = self._deadline - time.monotonic()
-                for result in asyncio.as_completed(tasks, timeout=timeout_seconds):
-                    if held_upload := await result:
+            while pending and (seconds := self._get_deadline() - time.monotonic()) > 0:
+                finished, pending = await asyncio.wait(
+                    pending, timeout=seconds, return_when=asyncio.FIRST_COMPLETED
+                )
+                for task in finished:
+                    if held_upload := task.result():
                         return held_upload
             return None
         finally:
+            self._outages.stop()
             for task in tasks:
                 task.cancel()
 
@@ -76,7 +84,7 @@ class Redelivery:
                 if error.code not in RETRYABLE_CODES:
                     return None
             except ConnectionRefusedError:
-                # Only a gateway keeps its updates through a restart.
+                # A restarted node has only the bytes, and needs the upload's header again.
                 if not split_gateway_address(upload.address)[0]:
                     return None
             except OSError:

@@ -12,6 +12,7 @@ from lomara.aggregator.resolver import Resolver
 from lomara.aggregator.statistics import WorkerStatistics
 from lomara.aggregator.tickets import Ticket, TicketSigner
 from lomara.config import NodeConfig
+from lomara.protocol.errors import LomaraError
 from lomara.protocol.link import Directory, LeaseOrder, Report
 from lomara.protocol.tensors import Layout, parse_layout
 from lomara.runtime.concurrency import BackgroundTasks, ThreadPool
@@ -48,6 +49,7 @@ class IngestContext(ABC):
         self.link = LeaderLink(settings, self.clock, listener)
         self.directory = Directory([], [], 1, [], [], [])
         self.access = access
+        self.is_stopping = False
         self.resolver = Resolver(self.send_report)
         self.buffers = BufferPool(memory_bytes)
         self.compute_threads = ThreadPool("compute", COMPUTE_THREAD_COUNT)
@@ -74,6 +76,10 @@ class IngestContext(ABC):
             if len(self.layouts) > _LAYOUT_COUNT:
                 self.layouts.popitem(last=False)
         return layout
+
+    def check_running(self) -> None:
+        if self.is_stopping:
+            raise LomaraError("unavailable", f"a worker of {self.node} is stopping")
 
     def send_report(self, report: Report) -> None:
         """Report what a box has sent, or has caused."""

@@ -302,6 +302,7 @@ class ControlService:
         context.link.check_quorum()
         if context.node in context.directory.draining_nodes:
             raise LomaraError("unavailable", f"node {context.node} is draining")
+        context.check_running()
 
     def _check_admission(self) -> None:
         self._check_serving()

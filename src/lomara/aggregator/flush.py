@@ -73,7 +73,7 @@ class FlushRule:
 
     def is_abandoned(self, ticket: Ticket, now: float) -> bool:
         """Whether to stop trying to store the lease's update."""
-        return now > ticket.deadline + self._clock.to_cluster_seconds(_STORE_GRACE_SECONDS)
+        return now > ticket.expiry_time + self._clock.to_cluster_seconds(_STORE_GRACE_SECONDS)
 
     def get_hold_seconds(self, ticket: Ticket, now: float, waiting_count: int) -> float:
         """Return how long the lease's update may wait with waiting_count others, or less than 0."""

@@ -51,4 +51,5 @@ def create_grant(
         task_ids=terms.task_ids,
         history_id=terms.history_id,
         discard_residual=lease.discard_residual,
+        max_extension_seconds=lease.max_extension_seconds,
     )

@@ -35,6 +35,7 @@ _BULK_DESCRIPTOR_SHARE = 0.55
 # Real seconds.
 _SWEEP_SECONDS = 0.25
 _MAINTENANCE_SECONDS = 1.0
+_CHECKPOINT_SECONDS = 2.0
 _CERTIFICATE_CHECK_SECONDS = 60.0
 _DRAIN_FRACTION_PER_SWEEP = 0.1
 _SPOOL_REPORT_TOLERANCE = 0.1
@@ -89,6 +90,9 @@ class IngestWorker(ABC, Generic[_Context, _Sums]):
     async def maintain(self) -> None:
         """Called every _MAINTENANCE_SECONDS."""
 
+    async def finish_work(self) -> None:
+        """Called at a stop, while the worker still has its link and its listeners."""
+
     async def handle_server_request(
         self, connection: Connection, peer: Peer, request: ServerRequest
     ) -> None:
@@ -110,6 +114,16 @@ class IngestWorker(ABC, Generic[_Context, _Sums]):
                 group.create_task(self._run_sweeps())
                 group.create_task(self._run_maintenance())
                 group.create_task(self._run_certificate_checks())
+                checkpoints = group.create_task(self._run_checkpoints())
+                try:
+                    await asyncio.Future()
+                finally:
+                    context.is_stopping = True
+                    await self.finish_work()
+                    checkpoints.cancel()
+                    await asyncio.wait([checkpoints])
+                    self._transfers.is_closed = True
+                    await self._uploads.save_last_checkpoints()
 
     def on_link_opened(self, is_new_session: bool) -> None:
         self._control.reset_connections(is_new_session)
@@ -180,6 +194,11 @@ class IngestWorker(ABC, Generic[_Context, _Sums]):
         while True:
             await asyncio.sleep(_SWEEP_SECONDS)
             self._control.check_connections(_DRAIN_FRACTION_PER_SWEEP)
+
+    async def _run_checkpoints(self) -> None:
+        while True:
+            await asyncio.sleep(_CHECKPOINT_SECONDS)
+            await self._uploads.save_checkpoints()
 
     async def _run_certificate_checks(self) -> None:
         while True:

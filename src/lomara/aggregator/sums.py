@@ -133,6 +133,13 @@ class SumWriter:
         self._steps = StepRunner()
         self._timers: dict[SumKey, tuple[float, asyncio.TimerHandle]] = {}  # With their times.
         self._is_stopped = False
+        self._is_flushing = False
+
+    def flush_updates(self) -> None:
+        """From now on, no update waits for others."""
+        self._is_flushing = True
+        for key in self._committer.list_keys():
+            self._start_batches(key)
 
     def stop_batches(self) -> None:
         """Call before the uploads are cancelled, which releases their slots."""
@@ -199,7 +206,8 @@ class SumWriter:
         if self._is_stopped:
             return
         now = time.monotonic()
-        for batch in self._committer.take_batches(key, now, self._rule.is_full(key)):
+        is_full = self._is_flushing or self._rule.is_full(key)
+        for batch in self._committer.take_batches(key, now, is_full):
             self._context.tasks.start(self._commit_batch(batch))
         flush_time = self._committer.get_flush_time(key)
         if key in self._timers and self._timers[key][0] != flush_time:

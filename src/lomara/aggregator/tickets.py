@@ -49,6 +49,11 @@ class Ticket(Record):
     base_version: int = 0
     text: str = ""  # The signed form that it was decoded from.
     max_sample_counts: tuple[int, ...] = ()  # One per task, if they differ.
+    max_extension_seconds: float = 0.0  # By which the box may still extend `deadline`.
+
+    @property
+    def expiry_time(self) -> float:
+        return self.deadline + self.max_extension_seconds
 
     @property
     def sum_key(self) -> SumKey:
@@ -85,6 +90,7 @@ def create_ticket(terms: LeaseTerms, lease: LeaseOrder, site: str) -> Ticket:
         base_version=terms.base_versions[0],
     )
     ticket.max_sample_counts = terms.max_sample_counts
+    ticket.max_extension_seconds = lease.max_extension_seconds
     return ticket
 
 

@@ -18,7 +18,10 @@ from lomara.transport.messages import (
     AnyRequest,
     Body,
     Download,
+    GetOffset,
     LeaseRequest,
+    Offset,
+    Query,
     ServerRequest,
     Upload,
 )
@@ -48,6 +51,7 @@ class TransferService:
         self._box_requests: dict[Connection, tuple[Peer, Ticket, LeaseRequest]] = {}
         self._request_counts: dict[str, int] = {}  # By lease ID, in request_second.
         self._request_second = 0
+        self.is_closed = False  # No upload may resume, since the last checkpoint is being saved.
 
     def create_handler(self, connection: Connection) -> RequestHandler:
         peer = self._context.access.identify_peer(connection.stream)
@@ -89,16 +93,32 @@ class TransferService:
         # Only this worker can resume an upload, and it may have a leader again before the deadline.
         if not (isinstance(request, Upload) and self._uploads.is_incomplete(ticket.lease)):
             context.link.check_quorum()
+        if context.is_stopping and not self._is_served_while_stopping(ticket, request):
+            context.check_running()
         self._box_requests[connection] = (peer, ticket, request)
         try:
             if isinstance(request, Download):
                 await self._send_model(connection, ticket, request.offset)
             elif isinstance(request, Upload):
                 await self._uploads.handle_upload(connection, ticket, request)
+            elif isinstance(request, GetOffset):
+                self._send_offset(connection, ticket)
             else:
                 await self._uploads.handle_query(connection, ticket)
         finally:
             del self._box_requests[connection]
+
+    def _is_served_while_stopping(self, ticket: Ticket, request: LeaseRequest) -> bool:
+        if isinstance(request, Upload):
+            return not self.is_closed and self._uploads.get_offset(ticket.lease) is not None
+        return isinstance(request, Query)
+
+    def _send_offset(self, connection: Connection, ticket: Ticket) -> None:
+        """A box must not return to a worker from which the leader moves leases away."""
+        context = self._context
+        if context.node in context.directory.excluded_nodes or not self._uploads.is_spool_healthy:
+            raise LomaraError("unavailable", f"node {context.node} is slow or failing")
+        connection.send_header(Offset(self._uploads.get_offset(ticket.lease) or 0))
 
     def _check_access(self, peer: Peer, ticket: Ticket, request: LeaseRequest) -> None:
         if peer.is_gateway and isinstance(request, Download):

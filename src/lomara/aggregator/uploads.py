@@ -1,6 +1,7 @@
 """An update's path through a worker: resumable receipt, validation, commit and answer."""
 
 import asyncio
+import mmap
 import operator
 import time
 from collections.abc import Callable
@@ -19,6 +20,7 @@ from lomara.protocol.limits import NormExcess, describe_excess
 from lomara.protocol.link import MemberWeight, Update, UpdateRejected
 from lomara.protocol.tensors import Layout
 from lomara.protocol.values import BYTES_PER_MEGABIT, get_non_finite_marker
+from lomara.storage.checkpoints import UploadLabel
 from lomara.storage.spool import Slot, Spool, SpoolError
 from lomara.transport.connection import Connection
 from lomara.transport.messages import Continue, Failure, Pending, Received, SumMember, Upload
@@ -28,6 +30,13 @@ from lomara.transport.server import send_pending_frames
 TICKET_GRACE_SECONDS = 5.0
 # Real seconds between the Pending frames before an answer, which often takes seconds.
 _ANSWER_PENDING_SECONDS = 1.5
+# Real seconds. An upload that ends sooner gets no checkpoint: a restart takes as long as it does.
+MIN_CHECKPOINT_AGE_SECONDS = 5.0
+# Real seconds of such an upload that may wait in its socket, where no checkpoint covers them.
+_MAX_UNREAD_SECONDS = 2.0
+# Real seconds past its ticket's expiry for which a checkpoint is kept. Cluster time stands still
+# while the cluster is down.
+_CHECKPOINT_GRACE_SECONDS = 300.0
 
 
 @dataclass(eq=False)
@@ -36,6 +45,8 @@ class _Upload:
     digest: str
     slot: Slot
     scanner: UpdateScanner
+    start_time: float = field(default_factory=time.monotonic)
+    label: UploadLabel | None = None  # Set once it needs checkpoints.
     connection: Connection | None = None  # The one that is sending the body.
     idle: asyncio.Event = field(default_factory=asyncio.Event)  # Set without a connection.
     idle_time: float = 0.0
@@ -48,7 +59,7 @@ def _get_min_deadline(context: IngestContext) -> float:
 
 
 def is_ticket_expired(context: IngestContext, ticket: Ticket) -> bool:
-    return ticket.deadline < _get_min_deadline(context)
+    return ticket.expiry_time < _get_min_deadline(context)
 
 
 def check_declared_values(ticket: Ticket, request: Upload | SumMember) -> None:
@@ -139,6 +150,10 @@ class UploadReceiver:
         self._spool = spool
         self._sums = sums
         self._uploads: dict[str, _Upload] = {}  # By lease ID.
+        # Those of the previous process that no box has resumed, by lease ID.
+        self._restored = {
+            label.lease: (label, slot) for label, slot in spool.restore_uploads().items()
+        }
         self._recent_answers = RecentAnswers()
         # Bounds the spool files that are in memory at once.
         self._validations = asyncio.Semaphore(COMPUTE_THREAD_COUNT)
@@ -178,6 +193,7 @@ class UploadReceiver:
         self, ticket: Ticket, request: Upload, layout: Layout, slot: Slot
     ) -> asyncio.Task[Answer | Failure]:
         """Validate and commit an update that an earlier process received completely."""
+        self._drop_restored_upload(ticket.lease)
         scanner = UpdateScanner(layout, ticket.encoding)
         upload = self._uploads[ticket.lease] = _Upload(ticket, request.digest, slot, scanner)
         upload.outcome = self._context.tasks.start(self._commit(upload, request, layout))
@@ -189,12 +205,72 @@ class UploadReceiver:
 
     def is_incomplete(self, lease_id: str) -> bool:
         """Whether the lease's upload has started here, and its last byte is not in."""
-        return lease_id in self._uploads and self._uploads[lease_id].outcome is None
+        upload = self._uploads.get(lease_id)
+        return upload.outcome is None if upload else lease_id in self._restored
+
+    @property
+    def is_spool_healthy(self) -> bool:
+        health = self._spool.get_health()
+        return not (health.failure or health.slowness)
+
+    def get_offset(self, lease_id: str) -> int | None:
+        """Return the number of bytes that this worker has of the lease's update, if it has any."""
+        if upload := self._uploads.get(lease_id):
+            return upload.slot.received_bytes
+        return self._restored[lease_id][1].received_bytes if lease_id in self._restored else None
+
+    def count_active_uploads(self, *, only_without_checkpoint: bool = False) -> int:
+        """Count the uploads that are arriving, and all complete ones that have no answer."""
+        return sum(
+            upload.outcome is not None
+            or (upload.connection is not None and not (only_without_checkpoint and upload.label))
+            for upload in self._uploads.values()
+        )
+
+    async def save_checkpoints(self) -> None:
+        """Let the next process resume the uploads that would take long to repeat."""
+        max_start_time = time.monotonic() - MIN_CHECKPOINT_AGE_SECONDS
+        for upload in self._uploads.values():
+            if upload.outcome is None and upload.start_time <= max_start_time:
+                self._add_label(upload)
+        await self._spool.save_checkpoints(self._list_labelled_slots())
+
+    async def save_last_checkpoints(self) -> None:
+        """Interrupt every upload, and save each byte that has arrived."""
+        uploads = list(self._uploads.values())
+        for upload in uploads:
+            self._add_label(upload)
+            if upload.connection is not None:
+                upload.connection.abort()
+        for upload in uploads:
+            if upload.connection is not None:
+                await upload.idle.wait()
+        await self._spool.save_checkpoints(self._list_labelled_slots(), is_last=True)
+
+    def _add_label(self, upload: _Upload) -> None:
+        if upload.label is None:
+            context, ticket = self._context, upload.ticket
+            seconds = context.cluster_clock.to_real_seconds(
+                ticket.expiry_time - context.link.get_cluster_time()
+            )
+            expiry_wall_time = time.time() + seconds + _CHECKPOINT_GRACE_SECONDS
+            upload.label = UploadLabel(ticket.lease, upload.digest, expiry_wall_time)
+
+    def _list_labelled_slots(self) -> dict[UploadLabel, Slot]:
+        slots = {x.label: x.slot for x in self._uploads.values() if x.label is not None}
+        return dict(self._restored.values()) | slots
+
+    def _drop_restored_upload(self, lease_id: str) -> None:
+        if lease_id in self._restored:
+            self._restored.pop(lease_id)[1].release()
 
     def drop_expired_uploads(self) -> None:
         """An interrupted upload stays until its deadline, because its lease may be suspended."""
+        for label, _ in list(self._restored.values()):
+            if label.expiry_wall_time < time.time():
+                self._drop_restored_upload(label.lease)
         min_deadline = _get_min_deadline(self._context)
-        expired = [item for item in self._uploads.values() if item.ticket.deadline < min_deadline]
+        expired = [x for x in self._uploads.values() if x.ticket.expiry_time < min_deadline]
         for upload in expired:
             if upload.outcome is not None:
                 continue
@@ -208,9 +284,28 @@ class UploadReceiver:
             if (upload.digest, upload.slot.size) == (request.digest, request.size):
                 return upload
             self._drop_upload(upload)
-        rate = self._context.cluster_clock.to_real_rate(ticket.uplink_mbps * BYTES_PER_MEGABIT)
+        label, slot = self._restored.get(ticket.lease, (None, None))
+        if label and slot and (label.digest, slot.size) == (request.digest, request.size):
+            del self._restored[ticket.lease]
+        else:
+            self._drop_restored_upload(ticket.lease)
+            label, slot = None, self._allocate_slot(ticket, request)
+        scanner = UpdateScanner(layout, ticket.encoding)
+        upload = _Upload(ticket, request.digest, slot, scanner, label=label)
+        self._uploads[ticket.lease] = upload
+        return upload
+
+    def _get_upload_rate(self, ticket: Ticket) -> float:
+        """Return the lease's first slice, in bytes per real second."""
+        return self._context.cluster_clock.to_real_rate(ticket.uplink_mbps * BYTES_PER_MEGABIT)
+
+    def _allocate_slot(self, ticket: Ticket, request: Upload) -> Slot:
+        rate = self._get_upload_rate(ticket)
         allocate_slot = partial(self._spool.allocate, request.size, request.size / rate)
         slot = allocate_slot()
+        while slot is None and self._restored:
+            self._drop_restored_upload(next(iter(self._restored)))
+            slot = allocate_slot()
         if slot is None:
             # The leader no longer counts the space of an interrupted upload whose lease ended.
             idle = [
@@ -222,28 +317,33 @@ class UploadReceiver:
                 slot = allocate_slot()
         if slot is None:
             raise LomaraError("overloaded", f"the spool has no space for {request.size} bytes")
-        scanner = UpdateScanner(layout, ticket.encoding)
-        upload = self._uploads[ticket.lease] = _Upload(ticket, request.digest, slot, scanner)
-        return upload
+        return slot
 
     async def _receive_body(self, connection: Connection, upload: _Upload) -> None:
         upload.connection = connection
         upload.idle.clear()
         self._sums.expect_update(upload.ticket)
-        connection.send_header(Continue(upload.slot.received_bytes))
-        load = self._context.load
+        load, max_unread_bytes = self._context.load, connection.max_unread_bytes
+        rate = self._get_upload_rate(upload.ticket)
+        if upload.slot.size > MIN_CHECKPOINT_AGE_SECONDS * rate:
+            connection.max_unread_bytes = max(mmap.PAGESIZE, int(_MAX_UNREAD_SECONDS * rate))
 
         def consume_part(part: memoryview) -> None:
             load.record_bytes(len(part), is_upload=True)
             upload.scanner.consume(part)
 
         try:
+            if not upload.slot.is_verified:
+                with send_pending_frames(connection):
+                    await upload.slot.verify(upload.scanner.consume)
+            connection.send_header(Continue(upload.slot.received_bytes))
             await upload.slot.receive(connection, consume_part)
             load.record_transfer(is_upload=True)
         except SpoolError:
             self._drop_upload(upload)
             raise
         finally:
+            connection.max_unread_bytes = max_unread_bytes
             upload.connection, upload.idle_time = None, time.monotonic()
             upload.idle.set()
 

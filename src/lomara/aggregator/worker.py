@@ -1,6 +1,8 @@
 """An aggregator worker: `python -m lomara.aggregator.worker NODE_DIRECTORY INDEX [--cell N]`."""
 
 import argparse
+import asyncio
+import time
 import zlib
 from contextlib import AsyncExitStack
 from pathlib import Path
@@ -44,6 +46,10 @@ from lomara.transport.messages import (
     TakeEvaluations,
 )
 from lomara.transport.stream import NODE_STREAM_WEIGHT
+
+# Real seconds for which a stopping worker completes uploads and commits them.
+MAX_STOP_SECONDS = 8.0
+_STOP_POLL_SECONDS = 0.05
 
 
 def _describe_worker(config: NodeConfig, index: int) -> link.WorkerInfo:
@@ -105,6 +111,17 @@ class Worker(IngestWorker[WorkerContext, SumWriter]):
     async def maintain(self) -> None:
         self._subtotals.drop_idle_rounds()
 
+    async def finish_work(self) -> None:
+        """Uploads with a checkpoint are not waited for, because the next process resumes them."""
+        self._sums.flush_updates()
+        end_time = time.monotonic() + MAX_STOP_SECONDS
+        while (
+            self._uploads.count_active_uploads(only_without_checkpoint=True)
+            and self._context.link.has_quorum
+            and time.monotonic() < end_time
+        ):
+            await asyncio.sleep(_STOP_POLL_SECONDS)
+
     async def handle_server_request(
         self, connection: Connection, peer: Peer, request: ServerRequest
     ) -> None:
@@ -139,7 +156,15 @@ class Worker(IngestWorker[WorkerContext, SumWriter]):
             tuple(self._context.overdue_sum_sizes),
             self._context.config.cluster_file.is_unsaved,
             blobs.is_slow_without_work,
+            is_stopping=self._context.is_stopping,
+            upload_count=self._count_drain_uploads(),
         )
+
+    def _count_drain_uploads(self) -> int | None:
+        context = self._context
+        if context.node not in context.directory.draining_nodes:
+            return None
+        return self._uploads.count_active_uploads()
 
     def get_statistics(self) -> WorkerStatistics:
         statistics = super().get_statistics()

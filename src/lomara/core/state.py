@@ -77,6 +77,7 @@ class Lease(Record):
     is_forfeited: bool = False  # That stop makes its time count as revoked.
     serial: str = ""  # Of the certificate that it was granted to.
     outage: OutageTime | None = None
+    extension_seconds: float = 0.0  # The part of `deadline` that makes up for failed transfers.
 
     def apply_capacity_event(self, event: states.CapacityEvent) -> None:
         try:

@@ -17,7 +17,7 @@ from lomara.runtime.children import ChildProcess, start_child
 from lomara.runtime.files import read_last_line
 
 LOG_FILE_NAME = "node.log"
-STOP_TIMEOUT_SECONDS = 10.0
+STOP_TIMEOUT_SECONDS = 25.0
 
 
 class ProcessGroups(ABC):

@@ -36,6 +36,8 @@ LOCK_FILE_NAME = "node.lock"
 CLUSTER_POLL_SECONDS = 1.0
 EXPIRY_CHECK_SECONDS = 86_400.0
 STOP_TIMEOUT_SECONDS = 3.0
+# A stopping worker first completes its uploads, for up to 8 s, and then saves the others.
+SERVER_STOP_TIMEOUT_SECONDS = 15.0
 _FILE_LOCK = struct.Struct("hhqqi")  # struct flock: type, whence, start, length, pid.
 
 
@@ -51,15 +53,16 @@ async def serve_node(directory: Path) -> None:
             raise LomaraError("conflict", listen_error)
         config.credentials.create_client_context()  # Names an expired certificate at once.
         writer = NodeListWriter(config)
-        supervisors, servers = [], []
+        dependencies: list[Service] = []  # The servers need these until they have stopped.
+        servers: list[Service] = []
         if config.spec.is_coordinator:
-            supervisors.append(Service("lomara.consensus.supervisor", config.directory))
+            dependencies.append(Service("lomara.consensus.supervisor", config.directory))
         if config.settings.shared_port:
-            servers.append(Service("lomara.deployment.shared_port", config.directory))
+            dependencies.append(Service("lomara.deployment.shared_port", config.directory))
         logger.info("started", extra={"node": config.name, "roles": config.spec.roles})
         try:
             async with asyncio.TaskGroup() as group:
-                tasks = [group.create_task(item.keep_running()) for item in supervisors + servers]
+                tasks = [group.create_task(item.keep_running()) for item in dependencies]
                 tasks.append(group.create_task(_run_cells(config, servers)))
                 tasks.append(group.create_task(_warn_of_expiry(config)))
                 tasks.append(group.create_task(writer.save_lists()))
@@ -67,8 +70,8 @@ async def serve_node(directory: Path) -> None:
                 for task in tasks:
                     task.cancel()
         finally:
-            for services in (servers, supervisors):
-                await stop_children([item.process for item in services], STOP_TIMEOUT_SECONDS)
+            await stop_children([item.process for item in servers], SERVER_STOP_TIMEOUT_SECONDS)
+            await stop_children([item.process for item in dependencies], STOP_TIMEOUT_SECONDS)
 
 
 async def _run_cells(config: NodeConfig, servers: list[Service]) -> None:

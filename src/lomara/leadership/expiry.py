@@ -21,9 +21,10 @@ class ExpiryQueue:
         self._bucket_times: list[int] = []
 
     def add(self, lease: Lease) -> None:
-        self._push(
-            lease, lease.deadline + self._state.clock.to_cluster_seconds(RELEASE_GRACE_SECONDS)
-        )
+        self._push(lease, self._get_expiry_time(lease))
+
+    def _get_expiry_time(self, lease: Lease) -> float:
+        return lease.deadline + self._state.clock.to_cluster_seconds(RELEASE_GRACE_SECONDS)
 
     def _push(self, lease: Lease, time: float) -> None:
         bucket_time = math.ceil(time)
@@ -38,7 +39,11 @@ class ExpiryQueue:
         expired = []
         while self._bucket_times and self._bucket_times[0] <= state.time:
             for lease in self._buckets.pop(heapq.heappop(self._bucket_times)):
-                if lease.holding or lease.decision == "open":
+                if not (lease.holding or lease.decision == "open"):
+                    continue
+                if lease.extension_seconds and state.time < self._get_expiry_time(lease):
+                    self.add(lease)
+                else:
                     may_be_held = state.boxes[lease.box].site in state.gateway_sites
                     end_time = lease.deadline + grace_seconds + may_be_held * MAX_HOLD_SECONDS
                     if lease.holding or state.time >= end_time:

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from lomara.core.blobs import get_blob
 from lomara.core.jobs.composition import combine_specs, list_scalars
 from lomara.core.jobs.members import list_buffer_tensors
+from lomara.core.leases.extensions import get_extension_limit
 from lomara.core.leases.lifecycle import get_lease_jobs
 from lomara.core.leases.slices import list_changed_slices
 from lomara.core.rounds.sealing import get_end_time
@@ -145,6 +146,7 @@ class GrantWriter:
                     lease.upload_worker,
                     slices=list_changed_slices(box) or None,
                     discard_residual=job is not None and box.name in job.invalid_boxes,
+                    max_extension_seconds=self._get_remaining_extension(lease),
                 )
             )
         for (worker_name, _), order in orders.items():
@@ -170,6 +172,9 @@ class GrantWriter:
             *(RevokeLease(lease.id) for lease in leases if lease.holding and not lease.running),
             *(order for _, order in self.create_orders(recent, resliced_boxes)),
         ]
+
+    def _get_remaining_extension(self, lease: Lease) -> float:
+        return max(0.0, get_extension_limit(self._state, lease) - lease.extension_seconds)
 
     def _find_terms(self, lease: Lease) -> LeaseTerms | None:
         """Skip a faulty lease, which then expires. Every later leader would fail on it too."""

@@ -19,6 +19,7 @@ class HealthMonitor:
         self._unhealthy_workers: dict[str, WorkerHealth] = {}
         # By the size of a sum, until a healthy node stores one of that size.
         self._overdue_nodes: defaultdict[int, set[str]] = defaultdict(set)
+        self._stopping_workers: set[str] = set()
         self._hold_end_times: dict[float, float] = {}  # By blob creation time.
         self.round_trips = RoundTripMonitor(state)
         self.excluded_nodes: dict[str, str] = {}  # With the reason.
@@ -29,6 +30,10 @@ class HealthMonitor:
             self._unhealthy_workers[worker.name] = health
         else:
             self._unhealthy_workers.pop(worker.name, None)
+        if health and health.is_stopping:
+            self._stopping_workers.add(worker.name)
+        else:
+            self._stopping_workers.discard(worker.name)
         if health and health.has_unsaved_node_list:
             self.unsaved_list_nodes.add(worker.node)
         else:
@@ -65,7 +70,9 @@ class HealthMonitor:
         return min((time // 1 for time in self._hold_end_times), default=None)
 
     def select_workers(self, workers: dict[str, Worker]) -> dict[str, Worker]:
-        """Update excluded_nodes, and return the other nodes' workers."""
+        """Update excluded_nodes, and return the other nodes' workers that are not stopping."""
+        if self._stopping_workers:
+            workers = {name: x for name, x in workers.items() if name not in self._stopping_workers}
         self.excluded_nodes = {}
         aggregators = {x.info.node for x in workers.values() if not x.info.site}
         delayed_nodes = self.round_trips.find_delayed_nodes(aggregators)

@@ -47,6 +47,7 @@ LeaseOutcome = Literal["uploaded", "evaluated", "revoked", "expired", "failed", 
 CONFIG_LISTS_FEATURE = "config_lists"
 CLIPPING_FEATURE = "clipping"
 TENSOR_ORDER_FEATURE = "tensor_order"
+EXTENSION_FEATURE = "extension"  # The box may send Extend.
 
 
 class PrivacyRules(Struct, frozen=True, forbid_unknown_fields=True):
@@ -156,6 +157,13 @@ class Resolve(Message, tag="resolve", forbid_unknown_fields=True):
     lease: LeaseId
 
 
+class Extend(Message, tag="extend", forbid_unknown_fields=True):
+    """Postpone the lease's deadline by the time that it has lost to failed transfers."""
+
+    lease: LeaseId
+    seconds: NonNegativeFloat  # The total so far, up to the grant's max_extension_seconds.
+
+
 class Welcome(Message, tag="welcome"):
     """The reply to Hello. The box stops every `revoked` lease before it reads further."""
 
@@ -211,6 +219,7 @@ class Grant(Message, tag="grant"):
     member_scalars: dict[str, tuple[str, ...]] | None = None
     discard_residual: bool = False  # The box's last update of the job was rejected as invalid.
     tensor_orders: TensorOrders | None = None  # They replace those in the model's metadata.
+    max_extension_seconds: float = 0.0  # 0: the box sends no Extend.
 
     @property
     def bundle(self) -> str | None:
@@ -256,5 +265,5 @@ class NoAnswer(Message, tag="no_answer", omit_defaults=True):
     is_forgotten: bool = False  # The lease is decided, but its answer is no longer known.
 
 
-BoxMessage = Hello | Heartbeat | Release | Evaluation | Resolve
+BoxMessage = Hello | Heartbeat | Release | Evaluation | Resolve | Extend
 WorkerMessage = Welcome | Heartbeat | Grant | SetSlices | Revoke | Receipt | Rejection | NoAnswer

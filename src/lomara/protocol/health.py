@@ -10,3 +10,6 @@ class WorkerHealth(Record):
     overdue_sum_sizes: tuple[int, ...] = ()  # In bytes, since it became slow.
     has_unsaved_node_list: bool = False
     is_slow_without_work: bool = False  # A probe that competed with no store was too slow.
+    is_stopping: bool = False  # It completes its work, and takes no more.
+    # The uploads that are arriving or have no answer. None unless its node is draining.
+    upload_count: int | None = None

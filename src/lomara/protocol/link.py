@@ -10,7 +10,16 @@ from typing import Annotated
 
 from msgspec import Meta, field
 
-from lomara.protocol.box import Evaluation, Hello, Receipt, Rejection, Release, Resolve, Slices
+from lomara.protocol.box import (
+    Evaluation,
+    Extend,
+    Hello,
+    Receipt,
+    Rejection,
+    Release,
+    Resolve,
+    Slices,
+)
 from lomara.protocol.errors import ErrorCode
 from lomara.protocol.gateways import MAX_SUM_SIZE
 from lomara.protocol.health import WorkerHealth
@@ -89,7 +98,7 @@ class BoxLeft(Tagged):
 class BoxSent(Tagged):
     """A message whose lease the worker has checked to be the sending box's own."""
 
-    message: Release | Evaluation | Resolve
+    message: Release | Evaluation | Resolve | Extend
 
 
 class MemberWeight(Record):
@@ -332,6 +341,7 @@ class LeaseOrder(Record):
     slices: Slices | None = None  # The box's changed slices.
     ticket: str = ""  # For a gateway, which cannot sign one.
     discard_residual: bool = False
+    max_extension_seconds: float = 0.0
 
 
 class GrantLeases(Tagged):

@@ -76,7 +76,8 @@ def record_release(box: BoxState, held: HeldLease, release: Release, now: float)
     ):
         _record_training(box, job, train_seconds)
         box.speed_expiry_time = now + run_seconds * policy.ESTIMATE_GROWTH**2
-    if upload_seconds < policy.MIN_MEASURED_SECONDS or held.restart_seconds:
+    has_failed = held.restart_seconds or lease.extension_seconds  # Its link was not the cause.
+    if upload_seconds < policy.MIN_MEASURED_SECONDS or has_failed:
         return
     allowed = count_megabits(held, run_seconds - upload_seconds, run_seconds, math.inf)
     # An expired upload would not have ended by the deadline.

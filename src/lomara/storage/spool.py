@@ -1,4 +1,7 @@
-"""Bounded space for unacknowledged uploads: memory first, then reused files."""
+"""Bounded space for unacknowledged uploads: memory first, then reused files.
+
+An upload with a checkpoint has a file in any case, which the next process takes over.
+"""
 
 import asyncio
 import contextlib
@@ -6,7 +9,6 @@ import errno
 import logging
 import mmap
 import os
-import shutil
 import time
 from abc import ABC, abstractmethod
 from collections import defaultdict
@@ -17,8 +19,17 @@ from typing import TypeVar
 
 from lomara.protocol.health import WorkerHealth
 from lomara.runtime.concurrency import BackgroundTasks
+from lomara.runtime.files import delete_directory
 from lomara.storage.blob_store import get_usable_disk_bytes
 from lomara.storage.buffers import BufferPool, round_to_size_class
+from lomara.storage.checkpoints import (
+    INDEX_FILE_NAME,
+    Checkpoint,
+    SegmentList,
+    UploadLabel,
+    read_index,
+    write_index,
+)
 from lomara.storage.disk_threads import DiskThreads, start_disk_step
 from lomara.storage.file_io import transfer_directly, transfer_range
 from lomara.storage.health import SLOW_STEP_SECONDS, SlownessDetector
@@ -58,6 +69,15 @@ class Slot(ABC):
     def __init__(self, size: int) -> None:
         self.size = size
         self.received_bytes = 0
+        self.is_verified = True  # False while its bytes are those of an earlier process.
+
+    async def verify(self, consume: Consumer) -> None:
+        """Reduce received_bytes to the intact ones, and pass those to `consume` from a thread."""
+        self.is_verified = True
+
+    @abstractmethod
+    async def create_checkpoint(self, label: UploadLabel, is_last: bool) -> Checkpoint | None:
+        """Return None if no byte is in a file. is_last says that no further byte will arrive."""
 
     @abstractmethod
     async def receive(self, connection: Connection, consume: Consumer) -> None:
@@ -113,8 +133,15 @@ class Spool:
 
         hold_seconds is the real time for which a complete upload usually stays.
         """
-        shutil.rmtree(directory, ignore_errors=True)
-        directory.mkdir(parents=True)
+        directory.mkdir(parents=True, exist_ok=True)
+        self._checkpoints = [
+            item
+            for item in read_index(directory)
+            if time.time() < item.label.expiry_wall_time
+            and (directory / str(item.file_number)).is_file()
+        ]
+        _delete_unlisted_files(directory, self._checkpoints)
+        self._are_files_kept = False  # For the next process.
         self.written_bytes = 0  # To files.
         self._directory = directory
         self._buffers = buffers
@@ -135,8 +162,36 @@ class Spool:
         self._file_limit_bytes = self._compute_file_limit(get_usable_disk_bytes(directory))
         # (path, time freed) by size class. Overwriting a cached file costs a quarter of a new one.
         self._free_files: defaultdict[int, list[tuple[Path, float]]] = defaultdict(list)
-        self._file_numbers = count()
+        self._file_numbers = count(1 + max((x.file_number for x in self._checkpoints), default=-1))
         self._failure_end_time = 0.0
+
+    def restore_uploads(self) -> dict[UploadLabel, Slot]:
+        """Return the uploads of the previous process. Call it once, before `allocate`."""
+        slots: dict[UploadLabel, Slot] = {}
+        for item in self._checkpoints:
+            path = self._directory / str(item.file_number)
+            slots[item.label] = slot = _FileSlot(self, item.size, path, is_direct=True)
+            slot.restore_checkpoint(item)
+            self._used_file_bytes += round_to_size_class(item.size)
+            self._file_sizes[path] = slot.received_bytes
+        self._file_limit_bytes = self._compute_file_limit(get_usable_disk_bytes(self._directory))
+        return slots
+
+    async def save_checkpoints(self, slots: dict[UploadLabel, Slot], is_last: bool = False) -> None:
+        """Let the next process resume these uploads, and no others.
+
+        A slot may be released meanwhile. After the last call, its file stays nevertheless.
+        """
+        self._are_files_kept = is_last
+        results = [await slot.create_checkpoint(label, is_last) for label, slot in slots.items()]
+        checkpoints = [item for item in results if item]
+        if checkpoints != self._checkpoints:
+            try:
+                await self._threads.run(write_index, self._directory, checkpoints)
+            except OSError as error:
+                self._record_failure(error)
+            else:
+                self._checkpoints = checkpoints
 
     @property
     def capacity_bytes(self) -> int:
@@ -165,8 +220,15 @@ class Spool:
         if is_in_memory:
             self._memory_bytes += capacity
             self._buffers.retained_bytes += capacity
-            return _MemorySlot(self, self._buffers.allocate(size))
-        if not has_file_space:
+            return _MemorySlot(self, self._buffers.allocate(size), upload_seconds)
+        is_direct = upload_seconds + self._hold_seconds > _WRITEBACK_SECONDS
+        return self._allocate_file(size, is_direct, upload_seconds)
+
+    def _allocate_file(
+        self, size: int, is_direct: bool, upload_seconds: float
+    ) -> "_FileSlot | None":
+        capacity = round_to_size_class(size)
+        if self._used_file_bytes + capacity > self._file_limit_bytes:
             return None
         self._used_file_bytes += capacity
         if self._free_files[capacity]:
@@ -175,7 +237,6 @@ class Spool:
         else:
             self._delete_free_files(idle_before=0.0)
             path = self._directory / str(next(self._file_numbers))
-        is_direct = upload_seconds + self._hold_seconds > _WRITEBACK_SECONDS
         return _FileSlot(self, size, path, is_direct, upload_seconds)
 
     def adopt_file(self, path: Path, size: int) -> Slot:
@@ -200,7 +261,8 @@ class Spool:
     async def close(self) -> None:
         await self._tasks.close()
         self._threads.close()
-        shutil.rmtree(self._directory, ignore_errors=True)
+        with contextlib.suppress(OSError):
+            _delete_unlisted_files(self._directory, self._checkpoints)
 
     def _compute_file_limit(self, usable_disk_bytes: int) -> int:
         owned_bytes = sum(self._file_sizes.values())
@@ -255,16 +317,55 @@ class Spool:
                     return await self._threads.run(path.unlink, missing_ok=True)
 
         self._file_sizes.pop(path, None)
-        self._tasks.start(unlink_file())
+        if not self._are_files_kept:
+            self._tasks.start(unlink_file())
+
+
+def _delete_unlisted_files(directory: Path, checkpoints: list[Checkpoint]) -> None:
+    names = {str(item.file_number) for item in checkpoints}
+    if checkpoints:
+        names.add(INDEX_FILE_NAME)
+    for path in directory.iterdir():
+        if path.is_dir():
+            delete_directory(path)
+        elif path.name not in names:
+            path.unlink()
 
 
 class _MemorySlot(Slot):
     is_file = False
 
-    def __init__(self, spool: Spool, data: memoryview) -> None:
+    def __init__(self, spool: Spool, data: memoryview, upload_seconds: float) -> None:
         super().__init__(len(data))
         self._spool = spool
         self._data = data
+        self._upload_seconds = upload_seconds
+        self._copy: _FileSlot | None = None  # Only the next process reads it.
+        self._is_released = False
+
+    async def create_checkpoint(self, label: UploadLabel, is_last: bool) -> Checkpoint | None:
+        if self._is_released:
+            return None
+        # While it is written, the copy is this call's to release.
+        copy = self._copy or self._spool._allocate_file(self.size, True, self._upload_seconds)
+        self._copy = None
+        if copy is None:
+            return None
+        offset, end = copy.received_bytes, self.received_bytes
+        if end < self.size and not is_last:
+            end -= end % mmap.PAGESIZE  # Direct I/O needs aligned offsets.
+        try:
+            if offset < end:
+                await copy.store_chunk(self._data[offset:end], offset)
+                copy.received_bytes = end
+            if not self._is_released:
+                self._copy = copy
+        except SpoolError:
+            return None
+        finally:
+            if self._copy is None:
+                copy.release()
+        return await copy.create_checkpoint(label, is_last)
 
     async def receive(self, connection: Connection, consume: Consumer) -> None:
         await self._fill_buffer(connection, self._data[self.received_bytes :], consume)
@@ -280,7 +381,10 @@ class _MemorySlot(Slot):
         capacity = round_to_size_class(self.size)
         self._spool._memory_bytes -= capacity
         self._spool._buffers.retained_bytes -= capacity
+        self._is_released = True
         del self._data
+        if self._copy is not None:
+            self._copy.release()
 
 
 class _FileSlot(Slot):
@@ -299,6 +403,27 @@ class _FileSlot(Slot):
             MIN_SLOW_WRITE_SECONDS, upload_seconds or size / MIN_BYTES_PER_SECOND
         )
         self._has_unfinished_write = False
+        self._segments = SegmentList(size)
+        self._has_checkpoint = False
+        self._is_released = False
+
+    def restore_checkpoint(self, checkpoint: Checkpoint) -> None:
+        self._segments = SegmentList(self.size, checkpoint.segments)
+        self.received_bytes = self._segments.end_offset
+        self.is_verified, self._has_checkpoint = False, True
+
+    async def verify(self, consume: Consumer) -> None:
+        try:
+            await self._spool._threads.run(self._segments.verify_file, self._path, consume)
+        except OSError as error:
+            raise SpoolError(f"cannot read the spool: {error.strerror}") from error
+        self.received_bytes, self.is_verified = self._segments.end_offset, True
+
+    async def create_checkpoint(self, label: UploadLabel, is_last: bool) -> Checkpoint | None:
+        if self._is_released or not (segments := self._segments.segments):
+            return None
+        self._has_checkpoint = True
+        return Checkpoint(label, self.size, int(self._path.name), segments)
 
     async def receive(self, connection: Connection, consume: Consumer) -> None:
         while (offset := self.received_bytes) < self.size:
@@ -310,9 +435,9 @@ class _FileSlot(Slot):
                         connection, buffer[: min(size, self.size - offset)], consume
                     )
                 except OSError:
-                    await self._store_chunk(buffer[: self.received_bytes - offset], offset)
+                    await self.store_chunk(buffer[: self.received_bytes - offset], offset)
                     raise
-                await self._store_chunk(buffer[: self.received_bytes - offset], offset)
+                await self.store_chunk(buffer[: self.received_bytes - offset], offset)
 
     def map_data(self, *, is_sparse: bool = False) -> memoryview:
         with self._path.open("rb", buffering=0) as file:
@@ -338,13 +463,15 @@ class _FileSlot(Slot):
     def release(self) -> None:
         spool, capacity = self._spool, round_to_size_class(self.size)
         spool._used_file_bytes -= capacity
-        if self._has_unfinished_write:  # It could still overwrite the file's next upload.
+        self._is_released = True
+        # A write could still change the file's next upload, and the index names this one.
+        if self._has_unfinished_write or self._has_checkpoint:
             spool._delete_file(self._path)
             return
         spool._free_file_bytes += capacity
         spool._free_files[capacity].append((self._path, time.monotonic()))
 
-    async def _store_chunk(self, chunk: memoryview, offset: int) -> None:
+    async def store_chunk(self, chunk: memoryview, offset: int) -> None:
         spool, start_time = self._spool, time.monotonic()
         self._has_unfinished_write = True
         try:
@@ -367,6 +494,8 @@ class _FileSlot(Slot):
             transfer(os.pwritev, descriptor, chunk, offset)
         finally:
             os.close(descriptor)
+        if chunk:
+            self._segments.append_chunk(chunk)
 
 
 class SpoolError(OSError):

@@ -5,8 +5,10 @@ import logging
 import math
 import random
 import ssl
+import time
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import nullcontext, suppress
+from functools import partial
 from typing import TypeVar
 
 import msgspec
@@ -19,6 +21,7 @@ from lomara.security.credentials import describe_tls_error
 from lomara.transport.channels import MAX_TRANSFER_BYTES, Channel, Multiplexer
 from lomara.transport.connection import Connection, Consumer, Pacer
 from lomara.transport.messages import AnyReply, Body, Continue, Download, Query, Received, Upload
+from lomara.transport.partial_uploads import PartialUploads
 from lomara.transport.pool import ConnectionPool, ConnectLimiter, expect_reply, receive_reply
 
 logger = logging.getLogger(__name__)
@@ -30,6 +33,8 @@ _MAX_QUERY_COUNT = 3
 _Result = TypeVar("_Result")
 # Returns bulk addresses in order of preference. Called before every attempt.
 AddressSource = Callable[[], Sequence[str]]
+# Called after each failed attempt, with the real seconds for which it had made no progress.
+FailureListener = Callable[[float], None]
 # None: the control connection will not bring the answer.
 _ControlAnswer = asyncio.Future[Receipt | Rejection | None]
 
@@ -219,6 +224,7 @@ class BoxTransferClient:
         consume: Consumer,
         pace: Pacer | None = None,
         model_size: float = math.inf,
+        on_failure: FailureListener = lambda seconds: None,
     ) -> None:
         """Pass each byte of the base model to `consume` once, in order.
 
@@ -243,7 +249,7 @@ class BoxTransferClient:
                     size = end - offset if pace is None else await pace(end - offset)
                     await connection.receive_stream(size, consume_part)
 
-        await self._retry_transfer(ticket, get_addresses, attempt, lambda: offset)
+        await self._retry_transfer(ticket, get_addresses, attempt, lambda: offset, on_failure)
 
     async def upload(
         self,
@@ -255,18 +261,33 @@ class BoxTransferClient:
         lease_id: str | None = None,
         is_exclusive: bool = False,
         is_earlier_release: Callable[[str], bool] = lambda address: False,
+        on_failure: FailureListener = lambda seconds: None,
+        offsets: dict[str, int] | None = None,
+        can_return: Callable[[str], bool] = lambda address: True,
     ) -> CompletedUpload:
         """Send the concatenation of `body`; return once a worker has it or has answered.
 
-        on_resume gets the offset at which each attempt after the first starts. With a lease_id, the
+        on_resume gets the offset at which each attempt that is not new starts. With a lease_id, the
         answer may come through deliver_answer, which frees the connection for the next lease.
         With is_exclusive, only one address gets the last byte, and UploadOrphanedError is raised if
         get_addresses then omits it. An is_earlier_release address gets no member_sample_counts.
+        See PartialUploads for `offsets` and can_return.
         """
         parts = [memoryview(part).cast("B") for part in body if part]
         if is_exclusive:
             parts[-1:] = parts[-1][:-1], parts[-1][-1:]
         body_count, exclusive_address = 0, ""
+        partial_uploads = PartialUploads(
+            self._pool,
+            request.ticket,
+            offsets or {},
+            lambda address: not exclusive_address and can_return(address),
+        )
+
+        async def count_bytes(address: str, remaining_bytes: int) -> int:
+            size = remaining_bytes if pace is None else await pace(remaining_bytes)
+            partial_uploads.offsets[address] += size
+            return size
 
         def get_allowed_addresses() -> Sequence[str]:
             addresses = get_addresses()
@@ -302,21 +323,30 @@ class BoxTransferClient:
             connection, reply = await self._pool.send_request(address, header, channel)
             with self._pool.abort_on_error(connection):
                 if isinstance(reply, Continue):
-                    if body_count:
+                    if body_count or reply.offset:
                         on_resume(reply.offset)
+                    partial_uploads.record_offset(reply.offset)
                     body_count += 1
                     skipped = reply.offset
                     for part in parts:
                         if is_exclusive and part is parts[-1]:
                             exclusive_address = address
-                        await connection.send_body(part[skipped:], pace)
+                        await connection.send_body(part[skipped:], partial(count_bytes, address))
                         skipped = max(0, skipped - len(part))
                     reply = await receive_reply(connection)
             return connection, reply
 
-        return await self._retry_transfer(
-            request.ticket, get_allowed_addresses, attempt, lambda: body_count
-        )
+        try:
+            return await self._retry_transfer(
+                request.ticket,
+                get_allowed_addresses,
+                lambda address: partial_uploads.run_attempt(address, attempt(address)),
+                lambda: body_count,
+                on_failure,
+                partial_uploads.find_return_address,
+            )
+        finally:
+            partial_uploads.close()
 
     async def _retry_transfer(
         self,
@@ -324,6 +354,8 @@ class BoxTransferClient:
         get_addresses: AddressSource,
         attempt: Callable[[str], Awaitable[_Result]],
         get_progress: Callable[[], int],
+        on_failure: FailureListener,
+        find_return_address: Callable[[], str | None] = lambda: None,
     ) -> _Result:
         """Stay with an address while attempts make progress, since it holds the partial upload."""
         address, has_failed = self._silent_workers.choose_address(get_addresses(), ticket), False
@@ -331,8 +363,8 @@ class BoxTransferClient:
         while True:
             addresses = list(dict.fromkeys(get_addresses()))
             index = addresses.index(address) + has_failed if address in addresses else 0
-            address = addresses[index % len(addresses)]
-            progress = get_progress()
+            address = find_return_address() or addresses[index % len(addresses)]
+            progress, start_time = get_progress(), time.monotonic()
             try:
                 result = await self._attempts.run(address, attempt(address))
             except (OSError, LomaraError) as error:
@@ -340,10 +372,17 @@ class BoxTransferClient:
                     raise
                 if problem := describe_tls_error(error):
                     raise LomaraError("unauthenticated", f"{address}: {problem}") from error
+                if find_return_address():
+                    continue
                 logger.debug("transfer with %s failed: %r", address, error)
                 has_failed = get_progress() == progress or isinstance(error, LomaraError)
+                attempt_seconds, stall_seconds = time.monotonic() - start_time, 0.0
                 if isinstance(error, TimeoutError):
                     self._silent_workers.record_timeout(address)
+                    stall_seconds = min(attempt_seconds, self._pool.timeout_seconds)
+                on_failure(stall_seconds)
+                if attempt_seconds > _MAX_RETRY_SECONDS and not has_failed:
+                    delay.reset()
             else:
                 self._silent_workers.record_answer(address)
                 return result

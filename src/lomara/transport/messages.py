@@ -67,6 +67,12 @@ class Query(Request, tag="query"):
     ticket: str
 
 
+class GetOffset(Request, tag="get_offset"):
+    """Ask whether the lease's upload can resume here. The reply is an Offset."""
+
+    ticket: str
+
+
 class SumMember(Struct, forbid_unknown_fields=True, omit_defaults=True, gc=False):
     """What a gateway declares about one update of its sum."""
 
@@ -170,6 +176,12 @@ class Continue(Reply, tag="continue"):
     offset: int
 
 
+class Offset(Reply, tag="offset"):
+    """The server has at most this many bytes of the update."""
+
+    offset: int
+
+
 class Received(Reply, tag="received"):
     """The last byte is in. A Receipt, Rejection or Failure follows."""
 
@@ -203,13 +215,14 @@ class Failure(Reply, tag="error"):
 
 
 BlobRequest = PutBlob | PutStripedBlob | PutStripe | GetBlob
-LeaseRequest = Download | Upload | Query
+LeaseRequest = Download | Upload | Query | GetOffset
 ServerRequest = PutSum | TakeEvaluations | BlobRequest | AddSums | GetRange | PrefetchModel
 AnyRequest = LeaseRequest | ServerRequest
 AnyReply = (
     Pending
     | Body
     | Continue
+    | Offset
     | Received
     | Stored
     | SumAccepted
