@@ -79,6 +79,7 @@ class AggregationDispatcher:
         self._failures: dict[str, OrderFailed] = {}  # The last of each job's final orders.
         self._preferred_workers: dict[str, str] = {}  # By job name.
         self._preference_worker_names: set[str] = set()
+        self._are_preferences_current = False  # They have been refreshed in this plan.
         # A worker that has not connected in this term may be aggregating one of these rounds.
         self._inherited_job_names: dict[int, str] = {}  # By round ID.
 
@@ -134,7 +135,7 @@ class AggregationDispatcher:
         for job_name in self._assignments.keys() - state.jobs.keys():
             del self._assignments[job_name]
             self._failures.pop(job_name, None)
-        self._refresh_preferences(workers)
+        self._are_preferences_current = False
         if self._inherited_job_names and linked_workers >= workers.keys():
             self._inherited_job_names.clear()
         aggregation_counts: Counter[str] = Counter()  # Of those in progress, by worker.
@@ -178,6 +179,10 @@ class AggregationDispatcher:
         return state.time > order_time + state.clock.to_cluster_seconds(ORDER_TIMEOUT_SECONDS)
 
     def _refresh_preferences(self, workers: dict[str, Worker]) -> None:
+        """Only a new assignment needs them, so a burst of submissions does not rank every job."""
+        if self._are_preferences_current:
+            return
+        self._are_preferences_current = True
         state = self._state
         names = {
             name for name, item in workers.items() if item.info.node not in state.draining_nodes
@@ -208,6 +213,7 @@ class AggregationDispatcher:
             return current
         if failed >= workers.keys():
             failed = set()
+        self._refresh_preferences(workers)
         worker_name = self._preferred_workers[job.name]
         if worker_name in failed:
             worker_name = rank_workers(job.name, workers.keys() - failed)[0]

@@ -9,12 +9,16 @@ from numpy.typing import NDArray
 from lomara.core.state import ClusterState, Job, Worker
 from lomara.leadership.credits import CreditLedger
 from lomara.protocol.api import ServerResource, ShareStatus
+from lomara.scheduling.scan_timer import compute_scan_interval
 
 FloatArray = NDArray[np.float64]
 
 # Real seconds. A job counts as limited for LIMITED_SECONDS after a grant was withheld from it.
 REFRESH_SECONDS = 0.5
 LIMITED_SECONDS = 3.0
+# A refresh visits each job of each worker, so many jobs make it rarer.
+REFRESH_SECONDS_PER_JOB = 0.002
+MAX_REFRESH_SECONDS = 2.0
 # Leases end all the time, so a job with this part of its limit counts as held back by it.
 REACHED_FRACTION = 0.9
 # A job may always use this part of its weighted share of the scarce resource itself. A job of
@@ -71,7 +75,7 @@ class CreditAllocator:
         state = self._state
         if state.time < self._refresh_time:
             return False
-        self._refresh_time = state.get_time_after(REFRESH_SECONDS)
+        self._refresh_time = state.get_time_after(self._get_refresh_seconds())
         self._ledger.refresh_rates()
         for job_name, limit in self.lease_limits.items():
             if self._ledger.get_running_count(job_name) >= REACHED_FRACTION * limit:
@@ -89,6 +93,10 @@ class CreditAllocator:
             self._mean_counts.clear()
         self._ledger.max_pool_pressure = 1 + BURST_OVERDRAFT * bool(self.lease_limits)
         return True
+
+    def _get_refresh_seconds(self) -> float:
+        seconds = compute_scan_interval(self._state, REFRESH_SECONDS_PER_JOB, MAX_REFRESH_SECONDS)
+        return max(seconds, REFRESH_SECONDS)
 
     def _compute_limits(self, workers: Collection[Worker]) -> None:
         max_spool_bytes = max(worker.info.spool_bytes for worker in workers)
@@ -137,7 +145,7 @@ class CreditAllocator:
         }
 
     def _update_means(self, jobs: list[Job]) -> list[float]:
-        seconds, means = self._state.clock.to_cluster_seconds(REFRESH_SECONDS), {}
+        seconds, means = self._state.clock.to_cluster_seconds(self._get_refresh_seconds()), {}
         for job in jobs:
             count = self._ledger.get_running_count(job.name)
             mean = self._mean_counts.get(job.name, count)

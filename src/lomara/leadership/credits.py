@@ -193,9 +193,12 @@ class CreditLedger(StateObserver):
             account.backlog_count = min(account.backlog_count, len(account.leases))
             if account.credits.queue_seconds < IDLE_QUEUE_SECONDS:
                 account.backlog_count *= math.exp(-real_seconds / BACKLOG_DECAY_SECONDS)
-            account.job_counts = counts = +account.job_counts
-            account.lease_rate = sum(usages[name].lease_rate * counts[name] for name in counts)
-            account.byte_rate = sum(usages[name].byte_rate * counts[name] for name in counts)
+            lease_rate = byte_rate = 0.0
+            for name, count in account.job_counts.items():
+                usage = usages[name]
+                lease_rate += usage.lease_rate * count
+                byte_rate += usage.byte_rate * count
+            account.lease_rate, account.byte_rate = lease_rate, byte_rate
 
     def on_lease_started(self, lease: Lease) -> None:
         state = self._state
@@ -237,6 +240,8 @@ class CreditLedger(StateObserver):
         account, usage = self.accounts[worker_name], self._usages[job_name]
         usage.running_count += lease_count
         account.job_counts[job_name] += lease_count
+        if not account.job_counts[job_name]:
+            del account.job_counts[job_name]
         account.lease_rate += usage.lease_rate * lease_count
         account.byte_rate += usage.byte_rate * lease_count
 

@@ -22,7 +22,8 @@ FAILURE_STREAK = 3
 FAILED_BOX_RATIO = 5
 
 
-def explain_share(scheduler: Scheduler, task_name: str) -> ShareStatus:
+def measure_share(scheduler: Scheduler, task_name: str) -> ShareStatus:
+    """Return the figures alone, which need no census of the boxes."""
     task, now = scheduler.state.tasks[task_name], scheduler.state.time
     job = scheduler.jobs[task.job]
     ledger, fraction = job.ledger, scheduler.divide_among_tasks(job.job.tasks)[task_name]
@@ -30,7 +31,7 @@ def explain_share(scheduler: Scheduler, task_name: str) -> ShareStatus:
     usage = slot_count * np.array(get_slot_demand(job))
     shares = usage / np.maximum(scheduler.planner.capacity, 1e-9)
     received, entitled = ledger.get_window_totals(now)
-    status = ShareStatus(
+    return ShareStatus(
         running_slot_count=slot_count,
         entitled_slot_count=ledger.entitled_slot_count * fraction,
         window_share=received / entitled if entitled > 1e-6 else None,
@@ -40,7 +41,13 @@ def explain_share(scheduler: Scheduler, task_name: str) -> ShareStatus:
         dominant_resource=RESOURCE_NAMES[shares.argmax()],
         dominant_share=float(shares.max()),
     )
+
+
+def explain_share(scheduler: Scheduler, task_name: str) -> ShareStatus:
+    task, now = scheduler.state.tasks[task_name], scheduler.state.time
+    job, status = scheduler.jobs[task.job], measure_share(scheduler, task_name)
     if job.is_pending:
+        ledger, fraction = job.ledger, scheduler.divide_among_tasks(job.job.tasks)[task_name]
         _add_unavailable_boxes(scheduler, job, status)
         fleet = scheduler.planner.supply_table.fleet
         is_blocked = not job.can_publish or _is_round_aborted(job.job, task)

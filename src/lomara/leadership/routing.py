@@ -35,7 +35,8 @@ def assign_reducers(model_sizes: dict[str, int], worker_names: Collection[str]) 
     reducers = {}
     for job_name in sorted(model_sizes, key=lambda name: (-model_sizes[name], name)):
         ranked = rank_workers(job_name, worker_names)
-        reducers[job_name] = min(ranked, key=lambda name: assigned_bytes[name] >= max_bytes)
+        names_with_room = (name for name in ranked if assigned_bytes[name] < max_bytes)
+        reducers[job_name] = next(names_with_room, ranked[0])
         assigned_bytes[reducers[job_name]] += model_sizes[job_name]
     return reducers
 
@@ -77,9 +78,10 @@ class UploadRouter:
             if worker.info.node not in state.draining_nodes
         }
         self._reserved_bytes = sum(worker.reserved_bytes for worker in self.pool.values())
-        for job_name in self._routes.keys() - state.jobs.keys():
-            del self._routes[job_name]
-            self._top_workers.pop(job_name, None)
+        if len(self._routes) > len(state.jobs):  # Each site has a router, so few plans may scan.
+            for job_name in self._routes.keys() - state.jobs.keys():
+                del self._routes[job_name]
+                self._top_workers.pop(job_name, None)
         if self.pool.keys() != previous_pool.keys():
             self._top_workers.clear()
 

@@ -121,10 +121,11 @@ def _create_census(boxes: list[BoxState], jobs: Sequence[JobState], now: float) 
         for dataset in set(datasets):
             kinds[dataset].append((BoxKind(group, is_online, site), count))
     online_boxes = [box for box in boxes if box.is_online]
-    job_indexes = {job.job.name: index for index, job in enumerate(jobs)}
+    failing_boxes = [box for box in online_boxes if box.failures]
+    job_indexes = {job.job.name: index for index, job in enumerate(jobs)} if failing_boxes else {}
     failing_counts = Counter(
         name
-        for box in online_boxes
+        for box in failing_boxes
         for name in box.failures
         if name in job_indexes and box.group.offered[job_indexes[name]]
     )

@@ -55,12 +55,22 @@ class Ledger:
 
     def get_window_totals(self, now: float, seconds: float = WINDOW_SECONDS) -> tuple[float, float]:
         """Return the slot-seconds received and owed in the last `seconds`."""
-        times, received, entitled = self._samples
         total_received, total_entitled = self.get_totals(now)
-        start_time = now - seconds
-        owed = total_entitled - float(np.interp(start_time, times, entitled))
-        held = total_received - float(np.interp(start_time, times, received))
-        return max(0.0, held), max(0.0, owed)
+        received, entitled = self._interpolate_totals(now - seconds)
+        return max(0.0, total_received - received), max(0.0, total_entitled - entitled)
+
+    def _interpolate_totals(self, time: float) -> tuple[float, float]:
+        """Like np.interp of both totals, which takes twice as long for a single time."""
+        index = int(self._samples[0].searchsorted(time, "right"))
+        if not 0 < index < self._samples.shape[1]:
+            _, received, entitled = self._samples[:, max(index - 1, 0)].tolist()
+            return received, entitled
+        times, received, entitled = self._samples[:, index - 1 : index + 1].tolist()
+        interval, offset = times[1] - times[0], time - times[0]
+        return (
+            (received[1] - received[0]) / interval * offset + received[0],
+            (entitled[1] - entitled[0]) / interval * offset + entitled[0],
+        )
 
     def get_max_shortfall(self, now: float, share: float, seconds: float) -> float:
         """Return the most slot-seconds of `share` that a window ending within `seconds` lacks."""

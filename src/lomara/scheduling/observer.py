@@ -215,6 +215,7 @@ class SchedulingObserver(StateObserver):
             if job:
                 job.failure_count = 0
                 job.failed_boxes.clear()
+                job.backoff_boxes.discard(lease.box)
         elif box.box.rejections.get(parse_lease_id(lease.id)[1]) not in ("lease_ended", "stale"):
             self._record_failure(box, lease)
 
@@ -224,6 +225,7 @@ class SchedulingObserver(StateObserver):
             estimates.record_failure(box, lease.job, self.state.time)
             job.failure_count += 1
             job.failed_boxes.add(lease.box)
+            job.backoff_boxes.add(lease.box)
 
     def on_limit_raised(self, job: Job, box: Box) -> None:
         self.fleet.boxes[box.name].failures.pop(job.name, None)
@@ -267,9 +269,9 @@ class SchedulingObserver(StateObserver):
         if removed := self.jobs.pop(job.name, None):
             removed.index = -1
             self._removed_job = removed
-        # Its backoffs describe neither a changed spec nor the next job of this name.
-        for box in self.fleet.indexed_boxes:
-            box.failures.pop(job.name, None)
+            # Its backoffs describe neither a changed spec nor the next job of this name.
+            for box in filter(None, map(self.fleet.boxes.get, removed.backoff_boxes)):
+                box.failures.pop(job.name, None)
         self._are_jobs_changed = True
 
     def on_weights_changed(self) -> None:
