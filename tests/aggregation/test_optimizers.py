@@ -68,7 +68,7 @@ def test_stateful_optimizer_follows_its_recurrence_through_stored_state(name):
     expected = momentum = second_moment = np.zeros(6)
     for delta in np.random.default_rng(0).standard_normal((4, 6)):
         trained = {"w": view_tensors(model)["w"] + delta}
-        model, _, state, _ = run_round(model, [trained], (7,), optimizer, state and bytes(state))
+        model, _, state, *_ = run_round(model, [trained], (7,), optimizer, state and bytes(state))
         if name == "fedavgm":
             momentum = 0.9 * momentum + delta
             expected = expected + 0.5 * momentum
@@ -81,7 +81,7 @@ def test_stateful_optimizer_follows_its_recurrence_through_stored_state(name):
 
 def test_optimizer_state_of_a_later_format_version_is_refused():
     trained = [{"w": np.ones(1)}]
-    model, _, state, _ = run_round(serialize_tensors(trained[0]), trained, (1,), OPTIMIZERS[1])
+    model, _, state, *_ = run_round(serialize_tensors(trained[0]), trained, (1,), OPTIMIZERS[1])
     later = bytes(state).replace(b'"format_version":"1"', b'"format_version":"2"')
     with pytest.raises(LomaraError, match="format"):
         run_round(model, trained, (1,), OPTIMIZERS[1], later)
@@ -141,7 +141,7 @@ def test_extreme_optimizer_settings_publish_only_finite_values(dtype, optimizer)
     for step in (100.0, 0.0):
         total = compute_sum(model, [])
         view_tensors(total)["x"][:] = [step, -step, 0]
-        model, norm, state, _ = aggregate_round(model, total, 1, optimizer, state)
+        model, norm, state, *_ = aggregate_round(model, total, 1, optimizer, state)
         values = view_tensors(model)["x"].astype(np.float64)
         assert np.isfinite([*values, norm]).all()
         assert np.sign(values).tolist() == [1, -1, 0]
@@ -152,7 +152,7 @@ def test_extreme_optimizer_settings_publish_only_finite_values(dtype, optimizer)
 def test_normalization_statistics_take_no_momentum(optimizer, name):
     model, state = serialize_tensors({name: np.ones(1, np.float32)}), None
     for _ in range(3):
-        model, _, state, _ = run_round(model, [{name: np.array([0.125])}], (1,), optimizer, state)
+        model, _, state, *_ = run_round(model, [{name: np.array([0.125])}], (1,), optimizer, state)
         assert get_values(model) == {name: [0.125]}
 
 
@@ -197,7 +197,7 @@ def test_split_group_continues_from_the_merged_sums_and_optimizer_state(group, o
     generator = np.random.default_rng(0)
     trained = {name: generator.random(t.shape) for name, t in view_tensors(merged).items()}
     total = compute_sum(merged, [Term(encode_update(merged, trained).data, 2)])
-    merged, _, state, _ = aggregate_round(merged, total, 2, optimizer, members=MEMBERS)
+    merged, _, state, *_ = aggregate_round(merged, total, 2, optimizer, members=MEMBERS)
     unsplit = aggregate_round(merged, total, 2, optimizer, state, members=MEMBERS).model
     model = compose_model([extract_member(merged, member, MEMBERS) for member in group], group)
 

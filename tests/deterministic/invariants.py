@@ -99,6 +99,7 @@ def _validate_references(state: ClusterState) -> None:
             expected.update((version.model_id, version.manifest_id))
     for job in state.jobs.values():
         expected.update((job.model_id, job.optimizer_state_id, job.trunk_id))
+        expected.update(patch.blob_id for patch in job.patches)
         for current in filter(None, (job.open_round, job.sealed_round)):
             expected.update(item.blob_id for item in current.sums)
     expected.update(bundle.blob_id for bundle in state.bundles.values())

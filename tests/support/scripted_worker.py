@@ -40,6 +40,8 @@ wait_until = partial(wait_until_async, timeout=TIMEOUT_SECONDS)
 class ScriptedWorker:
     def __init__(self) -> None:
         self.model = bytes(range(256)) * 40
+        self.blobs: dict[str, bytes] = {}  # By digest.
+        self.sent_byte_count = 0
         self.time_scale = 1.0
         self.heartbeat_seconds = 5.0
         self.echoes_heartbeats = True
@@ -156,8 +158,12 @@ class ScriptedWorker:
     async def _serve_bulk(self, connection: Connection, request: AnyRequest) -> None:
         self.received_bytes += msgspec.json.encode(request)
         if isinstance(request, Download):
-            connection.send_header(Body(len(self.model) - request.offset))
-            await connection.send_body(memoryview(self.model)[request.offset :])
+            if not self.blobs.keys() >= set(request.blobs):
+                raise LomaraError("not_found", "this worker does not have the blob")
+            content = b"".join(map(self.blobs.get, request.blobs)) or self.model
+            self.sent_byte_count += len(content) - request.offset
+            connection.send_header(Body(len(content) - request.offset))
+            await connection.send_body(memoryview(content)[request.offset :])
             return
         if not isinstance(request, Upload):
             raise LomaraError("not_found", "this worker does not have the update")

@@ -363,8 +363,12 @@ class Box:
         self._host.record_lease_end(lease.grant, lease.outcome, lease.error_type)
         if lease.outcome != "vanished":
             timings = lease.phase_seconds if self._host.reports_timings else []
-            seconds = (round(value, 3) for value in timings)
-            release = Release(lease_id, lease.outcome, lease.error_type, *seconds)
+            release = Release(lease_id, lease.outcome, lease.error_type)
+            seconds = [*(round(value, 3) for value in timings), 0.0, 0.0, 0.0]
+            release.download_seconds, release.train_seconds, release.upload_seconds = seconds[:3]
+            if download := lease.cached_download:
+                release.download_bytes = download.byte_count
+                release.patch_count = download.patch_count
             self._retain_release(release)
             self._send_message(release)
         if lease.work is None:

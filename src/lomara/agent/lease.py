@@ -8,6 +8,7 @@ from dataclasses import dataclass
 from functools import partial
 
 from lomara.agent.outages import OutageTimer
+from lomara.agent.download import ModelDownload
 from lomara.agent.pacing import DeadlineUnreachableError, Link, Pacer
 from lomara.agent.redelivery import Redelivery
 from lomara.agent.work import (
@@ -23,11 +24,11 @@ from lomara.protocol.box import MEMBER_ERROR_PREFIX, Evaluation, Extend, Grant, 
 from lomara.protocol.clock import REAL_TIME_CLOCK, ClusterClock
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.gateways import split_gateway_address
-from lomara.protocol.tensors import create_hasher
 from lomara.protocol.uplink import MIN_UPDATE_FRACTIONS
 from lomara.protocol.values import BYTES_PER_MEGABIT, MAX_SCALAR_MAGNITUDE, get_non_finite_marker
 from lomara.transport.box_client import BoxTransferClient, CompletedUpload, UploadOrphanedError
-from lomara.transport.messages import Upload
+from lomara.transport.connection import Consumer
+from lomara.transport.messages import Download, Upload
 
 logger = logging.getLogger(__name__)
 
@@ -83,6 +84,7 @@ class Lease:
         self.outcome: Outcome = "failed"
         self.error_type: str | None = None
         self.work: Work | None = None
+        self.cached_download: ModelDownload | None = None  # None: the box has no cache for it.
         self._upload: tuple[Upload, Update, CompletedUpload] | None = None
         self._bulk_address = grant.bulk_address
         self._resume_address = ""  # A worker that the lease has left, and its upload has not.
@@ -314,17 +316,19 @@ class Lease:
         )
 
     async def _download_model(self, work: Work) -> None:
-        grant, context = self.grant, self._context
-        hasher = create_hasher()
+        cache, download = None, ModelDownload(self.grant, self._transfer_body)
+        if self.grant.patches is not None:
+            cache = self._context.host.open_version_cache(self.grant, work)
+        if cache is not None:
+            self.cached_download = download
+        await download.fetch_model(work, cache)
 
-        def consume_part(part: memoryview) -> None:
-            hasher.update(part)
-            work.consume_model(part)
-
+    async def _transfer_body(self, request: Download, size: int, consume: Consumer) -> None:
+        context = self._context
         self._download_pacer = pacer = Pacer(
             context.downlink,
             self._get_downlink_mbps(),
-            grant.model_size,
+            size,
             self._work_deadline,
             context.clock,
             max_mbps=context.downlink.mbps,
@@ -332,18 +336,15 @@ class Lease:
         with pacer:
             await context.transfers.download(
                 self._get_bulk_addresses,
-                grant.ticket,
-                consume_part,
+                request.ticket,
+                consume,
                 pacer.acquire,
-                grant.model_size,
+                size,
                 partial(self._outages.record_failure, pacer),
+                request.offset,
+                request.blobs,
             )
         self._outages.stop()
-        if hasher.hexdigest() != grant.model_digest:
-            raise LomaraError(
-                "corrupt",
-                f"the base model has digest {hasher.hexdigest()}; expected {grant.model_digest}",
-            )
 
     async def _upload_update(self, update: Update) -> None:
         grant, context, size = self.grant, self._context, update.size

@@ -1,6 +1,6 @@
 """The interface between the protocol client and the local work of a real or simulated box."""
 
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from dataclasses import dataclass, field
 from typing import Literal, Protocol
 
@@ -66,6 +66,22 @@ class Work(Protocol):
         """Free the lease's data. Called once, after the update's answer if there is one."""
 
 
+class VersionCache(Protocol):
+    """One lease's use of the version that its box holds of the job."""
+
+    def select_base(self, digests: Collection[str]) -> str | None:
+        """Return the digest of the held version, if it is one of `digests`."""
+
+    def consume_patch(self, index: int, part: memoryview) -> None:
+        """Take the next part of the patch at `index`. `part` is valid only during the call."""
+
+    async def apply_patches(self, sizes: Sequence[int]) -> None:
+        """Give the work its model, in place of consume_model; or else raise "corrupt"."""
+
+    def store_model(self) -> None:
+        """Hold the work's model, which is complete, for later leases."""
+
+
 class BoxHost:
     """Supplies a box's local work and observes its leases."""
 
@@ -78,6 +94,10 @@ class BoxHost:
 
     def create_work(self, grant: Grant) -> Work:
         raise NotImplementedError
+
+    def open_version_cache(self, grant: Grant, work: Work) -> VersionCache | None:
+        """Called for a grant with `patches`. None: every lease downloads its whole model."""
+        return None
 
     def record_refusal(self, grant: Grant, reason: str) -> None:
         pass

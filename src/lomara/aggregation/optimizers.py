@@ -2,7 +2,7 @@
 
 import math
 import sys
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence, Set
 from functools import partial
 from typing import NamedTuple
 
@@ -10,6 +10,12 @@ import ml_dtypes
 import numpy as np
 
 from lomara.aggregation.blocks import SUM_METADATA, check_format_version, map_ranges
+from lomara.aggregation.rounding import (
+    RESIDUAL_PREFIX,
+    Rounding,
+    round_model,
+    select_rounded_tensors,
+)
 from lomara.aggregation.statistics import BaseHistory, Statistics, WeightedBase, average_bases
 from lomara.protocol.link import HeadRules
 from lomara.protocol.statistics import StatisticsPlan
@@ -48,8 +54,9 @@ _Noise = Callable[[Array], Array]
 class AggregationResult(NamedTuple):
     model: Buffer  # It has the header of the previous model.
     model_norm: float
-    optimizer_state: Buffer | None  # None for fedavg, unless it has the bases of statistics.
+    optimizer_state: Buffer | None  # None without moments, bases of statistics and residuals.
     stored_base_versions: tuple[int, ...] | None  # As in RoundAggregated.
+    rounding: Rounding | None = None
 
 
 class _TensorStep(NamedTuple):
@@ -66,6 +73,8 @@ class _TensorStep(NamedTuple):
     is_variance: bool
     may_be_variance: bool
     min_mask_magnitude: float
+    residual: Array | None  # What the rounding of `current` dropped.
+    output_change: Array | None  # Receives the exact change of a tensor that will be rounded.
 
 
 def aggregate_round(
@@ -83,6 +92,7 @@ def aggregate_round(
     extracted_bases: Mapping[int, Statistics] | None = None,
     has_unknown_variances: bool = False,
     add_noise: _Noise | None = None,
+    patch_bits: float | None = None,
     allocate: Callable[[int], memoryview] = allocate_buffer,
     thread_count: int = 1,
 ) -> AggregationResult:
@@ -93,7 +103,8 @@ def aggregate_round(
     has the patterns of the variances among the optimizer's buffer_tensors. add_noise maps each
     floating-point block of `total` to a noisy copy, and with it integer tensors do not change.
     head_rules has every member's own divisor and patterns, which apply to its head.
-    Without `statistics`, the base of every update is `model`.
+    Without `statistics`, the base of every update is `model`. With patch_bits, the result is
+    rounded to `model` plus a patch of about that many bits for each parameter.
     """
     if not 0 < total_weight < math.inf:
         raise ValueError(f"{total_weight=} must be positive and finite")
@@ -120,10 +131,20 @@ def aggregate_round(
             statistics, model, members, optimizer_state, optimizer_members, extracted_bases or {}
         )
     output = allocate_file(layout, allocate)
-    state_layout = _create_state_layout(layout, optimizers, optimizer, history, statistic_names)
+    rounded_names: set[str] = set()
+    if patch_bits is not None:
+        parameter_names = [
+            name
+            for name in layout.tensors.keys() - statistic_names
+            if not (has_unknown_variances and len(layout.tensors[name].shape) == 1)
+        ]
+        rounded_names = select_rounded_tensors(layout, parameter_names)
+    state_layout = _create_state_layout(
+        layout, optimizers, optimizer, history, statistic_names, rounded_names
+    )
     output_state = allocate_file(state_layout, allocate) if state_layout.tensors else None
-    moments = _view_moments(optimizer_state, optimizer)
-    output_moments = _view_moments(output_state, optimizer)
+    stored = _view_state(optimizer_state, optimizer)
+    output_stored = _view_state(output_state, optimizer)
     bases = {name: history.list_bases(name) for name in statistic_names} if history else {}
     if history and output_state is not None:
         history.write_rows(output_state)
@@ -139,20 +160,26 @@ def aggregate_round(
             total=view_components(total, total_layout.tensors[name]),
             total_weight=rules[name].total_weight,
             output=view_components(output, entry),
-            moments=[moments.get(f"{moment}/{state_name}") for moment in moment_names],
-            output_moments=[output_moments[f"{moment}/{name}"] for moment in moment_names],
+            moments=[stored.get(f"{moment}/{state_name}") for moment in moment_names],
+            output_moments=[output_stored[f"{moment}/{name}"] for moment in moment_names],
             optimizer=optimizers[name],
             bases=bases.get(name),
             is_variance=matches_any(parse_job_name(name, members)[1], variance_patterns),
             may_be_variance=has_unknown_variances and len(entry.shape) == 1,
             min_mask_magnitude=choose_min_mask_magnitude(current) if optimizers[name] else math.inf,
+            residual=stored.get(RESIDUAL_PREFIX + state_name),
+            output_change=output_stored.get(RESIDUAL_PREFIX + name),
         )
         starts = range(0, step.current.size, BLOCK_SIZE)
         blocks.extend((step, slice(start, start + BLOCK_SIZE)) for start in starts)
     squares = map_ranges(partial(_aggregate_blocks, add_noise), blocks, thread_count)
     model_norm = math.sqrt(min(sum(squares), sys.float_info.max))
     base_versions = statistics.kept_versions if statistics and statistic_names else None
-    return AggregationResult(output, model_norm, output_state, base_versions)
+    rounding = None
+    if rounded_names:
+        assert output_state is not None and patch_bits is not None
+        rounding = round_model(model, output, output_state, patch_bits, thread_count)
+    return AggregationResult(output, model_norm, output_state, base_versions, rounding)
 
 
 def _get_moment_names(optimizer: OptimizerSpec | None) -> tuple[str, ...]:
@@ -165,26 +192,33 @@ def _create_state_layout(
     optimizer: OptimizerSpec,
     history: BaseHistory | None,
     statistic_names: Sequence[str],
+    rounded_names: Set[str],
 ) -> Layout:
     types = {
         f"{moment}/{name}": TensorType(get_sum_dtype(entry.dtype), entry.shape)
         for name, entry in model_layout.tensors.items()
         for moment in _get_moment_names(optimizers[name])
     }
+    for name in rounded_names:
+        entry = model_layout.tensors[name]
+        types[RESIDUAL_PREFIX + name] = TensorType(get_sum_dtype(entry.dtype), entry.shape)
     row_types, row_metadata = history.describe_rows(statistic_names) if history else ({}, {})
     metadata = {**_STATE_METADATA, **row_metadata, "optimizer": optimizer.name}
     return create_layout(types | row_types, metadata)
 
 
-def _view_moments(state: Buffer | None, optimizer: OptimizerSpec) -> dict[str, Array]:
+def _view_state(state: Buffer | None, optimizer: OptimizerSpec) -> dict[str, Array]:
     """Return the state's tensors. Another optimizer's moments have another scale: none is used."""
     if state is None:
         return {}
     layout = parse_layout(state)
     check_format_version(layout, _STATE_METADATA)
-    if layout.metadata.get("optimizer") != optimizer.name:
-        return {}
-    return {name: view_components(state, entry) for name, entry in layout.tensors.items()}
+    has_own_moments = layout.metadata.get("optimizer") == optimizer.name
+    return {
+        name: view_components(state, entry)
+        for name, entry in layout.tensors.items()
+        if has_own_moments or name.startswith(RESIDUAL_PREFIX)
+    }
 
 
 def _aggregate_blocks(
@@ -203,6 +237,10 @@ def _aggregate_blocks(
             if add_noise:
                 total = add_noise(total)
             start, change = _compute_terms(step, step.optimizer, total, indices)
+            if step.residual is not None and step.bases is None:
+                change += step.residual[indices]
+            if step.output_change is not None:
+                step.output_change[indices] = change
             block_squares = _add_saturating(start, change, output, step)
             if block_squares >= step.min_mask_magnitude**2:
                 block_squares = sum_unmasked_squares(output, current, step.min_mask_magnitude)

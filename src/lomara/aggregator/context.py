@@ -15,6 +15,7 @@ from lomara.config import NodeConfig
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.link import Directory, LeaseOrder, Report
 from lomara.protocol.tensors import Layout, parse_layout
+from lomara.protocol.values import Blob
 from lomara.runtime.concurrency import BackgroundTasks, ThreadPool
 from lomara.storage.buffers import BufferPool
 from lomara.storage.memory_cache import MemoryCache
@@ -34,7 +35,7 @@ _LAYOUT_COUNT = 1024
 class IngestContext(ABC):
     """What serving boxes needs, on a node and on a gateway alike."""
 
-    memory_cache: MemoryCache  # load_model adds to it.
+    memory_cache: MemoryCache  # load_blob adds to it.
 
     def __init__(
         self,
@@ -65,8 +66,11 @@ class IngestContext(ABC):
     def issue_ticket(self, ticket: Ticket, order: LeaseOrder) -> str: ...
 
     @abstractmethod
+    async def load_blob(self, ticket: Ticket, blob: Blob) -> memoryview:
+        """Return the checked bytes of a blob that `ticket` names."""
+
     async def load_model(self, ticket: Ticket) -> memoryview:
-        """Return the checked bytes of the lease's base model."""
+        return await self.load_blob(ticket, ticket.model)
 
     async def load_layout(self, ticket: Ticket) -> Layout:
         if (layout := self.layouts.get(ticket.model.id)) is None:
@@ -117,5 +121,5 @@ class WorkerContext(IngestContext):
         # The site's first gateway can start during the lease.
         return self.signer.encode_ticket(ticket, for_gateway=True)
 
-    async def load_model(self, ticket: Ticket) -> memoryview:
-        return await self.blobs.load(ticket.model, ticket.job, is_shared=True)
+    async def load_blob(self, ticket: Ticket, blob: Blob) -> memoryview:
+        return await self.blobs.load(blob, ticket.job, is_shared=True)

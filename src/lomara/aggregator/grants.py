@@ -2,8 +2,13 @@
 
 from lomara.aggregator.context import IngestContext
 from lomara.aggregator.tickets import create_ticket
-from lomara.protocol.box import Grant
+from lomara.protocol.box import Grant, GrantedPatch
 from lomara.protocol.link import GrantLeases, LeaseOrder
+from lomara.protocol.patches import VersionPatch
+
+
+def _describe_patch(patch: VersionPatch) -> GrantedPatch:
+    return GrantedPatch(patch.base_digest, patch.blob.digest, patch.blob.size)
 
 
 def create_grant(
@@ -52,4 +57,5 @@ def create_grant(
         history_id=terms.history_id,
         discard_residual=lease.discard_residual,
         max_extension_seconds=lease.max_extension_seconds,
+        patches=None if terms.patches is None else tuple(map(_describe_patch, terms.patches)),
     )

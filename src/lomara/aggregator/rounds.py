@@ -10,6 +10,7 @@ from functools import partial
 from itertools import pairwise
 
 from lomara.aggregation import aggregate_round, compose_model, extract_member
+from lomara.aggregation.rounding import add_rounding
 from lomara.aggregation.statistics import Statistics, extract_statistics
 from lomara.aggregator.context import AGGREGATION_MEMORY_SHARE, THREADS_PER_OPERATION, WorkerContext
 from lomara.aggregator.noise import add_gaussian_noise
@@ -63,6 +64,8 @@ def _estimate_memory(order: AggregateRound) -> int:
     state_bytes = order.optimizer_state.size if order.optimizer_state else 0
     if not order.optimizer_state and order.optimizer.name != "fedavg":
         state_bytes = sum_bytes  # The first state has up to two moments, and no predecessor.
+    if not order.optimizer_state and order.patch_bits:
+        state_bytes += sum_bytes // 2  # Likewise for the residual.
     return sum_bytes + 2 * (order.inputs.model.size + state_bytes)
 
 
@@ -208,6 +211,7 @@ class RoundAggregator:
             extracted_bases=extracted_bases,
             has_unknown_variances=order.has_unknown_variances,
             add_noise=partial(add_gaussian_noise, deviation=deviation) if deviation else None,
+            patch_bits=order.patch_bits,
             allocate=context.buffers.allocate,
             thread_count=THREADS_PER_OPERATION,
         )
@@ -218,17 +222,22 @@ class RoundAggregator:
             next_model = await context.compute_threads.run(
                 record_orders, next_model, inputs.members, order.tensor_orders
             )
-        outputs = [next_model, order.manifest]
-        if result.optimizer_state is not None:
-            outputs.append(result.optimizer_state)
-        model, manifest, *states = await asyncio.gather(
-            *(self._store(output, inputs.job) for output in outputs)
+        manifests, patch = [order.manifest, *order.other_manifests], None
+        if result.rounding is not None:
+            manifests = add_rounding(manifests, inputs.members, result.rounding.steps)
+            if next_model is result.model:  # A patch cannot change the header.
+                patch = result.rounding.patch
+        model, manifest, next_state, patch_blob = await asyncio.gather(
+            self._store(next_model, inputs.job),
+            self._store(manifests[0], inputs.job),
+            self._store_if_present(result.optimizer_state, inputs.job),
+            self._store_if_present(patch, inputs.job),
         )
         member_models = []
         if len(inputs.members) > 1:
             for member in inputs.members:
                 member_models.append(await self._store_member_model(next_model, member, inputs))
-        other_manifests = [await self._store(item, inputs.job) for item in order.other_manifests]
+        other_manifests = [await self._store(item, inputs.job) for item in manifests[1:]]
         phase_times.append(time.monotonic())
         if phase_times[-1] - phase_times[0] > SLOW_AGGREGATION_SECONDS:
             logger.info(
@@ -243,7 +252,8 @@ class RoundAggregator:
             model_norm=result.model_norm,
             member_models=member_models,
             manifest=manifest,
-            optimizer_state=states[0] if states else None,
+            optimizer_state=next_state,
+            patch=patch_blob,
             other_manifests=tuple(other_manifests),
             stored_base_versions=result.stored_base_versions,
         )
@@ -269,6 +279,9 @@ class RoundAggregator:
 
     async def _load_model(self, blob: Blob, job_name: str) -> memoryview:
         return await self._context.blobs.load(blob, job_name, is_shared=True)
+
+    async def _store_if_present(self, data: Buffer | None, job_name: str) -> Blob | None:
+        return None if data is None else await self._store(data, job_name)
 
     async def _store(self, data: Buffer, job_name: str, is_urgent: bool = True) -> Blob:
         context = self._context

@@ -14,6 +14,7 @@ from lomara.core.updates.limits import INITIAL_CHANGE_PER_PARAMETER
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.limits import MAX_UPDATE_NORM, UpdateLimits
 from lomara.protocol.link import LeaseOrder, LeaseTerms, SumStored
+from lomara.protocol.patches import VersionPatch
 from lomara.protocol.tasks import STANDARD_SCALARS, Encoding
 from lomara.protocol.values import Blob, Record
 
@@ -50,6 +51,7 @@ class Ticket(Record):
     text: str = ""  # The signed form that it was decoded from.
     max_sample_counts: tuple[int, ...] = ()  # One per task, if they differ.
     max_extension_seconds: float = 0.0  # By which the box may still extend `deadline`.
+    patches: tuple[VersionPatch, ...] | None = None
 
     @property
     def expiry_time(self) -> float:
@@ -58,6 +60,13 @@ class Ticket(Record):
     @property
     def sum_key(self) -> SumKey:
         return self.model.id, self.tasks
+
+    def get_blob(self, digest: str) -> Blob:
+        """Return one of the blobs that the lease may download instead of its model."""
+        for patch in self.patches or ():
+            if patch.blob.digest == digest:
+                return patch.blob
+        raise LomaraError("not_found", f"lease {self.lease} has no blob with digest {digest}")
 
 
 _decoder = msgspec.msgpack.Decoder(Ticket)
@@ -91,6 +100,7 @@ def create_ticket(terms: LeaseTerms, lease: LeaseOrder, site: str) -> Ticket:
     )
     ticket.max_sample_counts = terms.max_sample_counts
     ticket.max_extension_seconds = lease.max_extension_seconds
+    ticket.patches = terms.patches
     return ticket
 
 

@@ -1,8 +1,10 @@
 """The requests of the bulk port: authorization, rate limits and downloads."""
 
+import asyncio
 import time
 from collections.abc import Awaitable, Callable
 from functools import partial
+from itertools import pairwise
 
 from lomara.aggregator.access import Peer
 from lomara.aggregator.context import IngestContext
@@ -10,7 +12,7 @@ from lomara.aggregator.sums import SumWriter
 from lomara.aggregator.tickets import Ticket
 from lomara.aggregator.uploads import UploadReceiver, is_ticket_expired
 from lomara.protocol.errors import LomaraError
-from lomara.protocol.values import parse_lease_id
+from lomara.protocol.values import Blob, parse_lease_id
 from lomara.transport.channels import Channel
 from lomara.transport.connection import Connection
 from lomara.transport.messages import (
@@ -98,7 +100,7 @@ class TransferService:
         self._box_requests[connection] = (peer, ticket, request)
         try:
             if isinstance(request, Download):
-                await self._send_model(connection, ticket, request.offset)
+                await self._send_download(connection, ticket, request)
             elif isinstance(request, Upload):
                 await self._uploads.handle_upload(connection, ticket, request)
             elif isinstance(request, GetOffset):
@@ -136,18 +138,37 @@ class TransferService:
                 "overloaded", f"lease {ticket.lease} exceeds {MAX_REQUESTS_PER_SECOND} requests/s"
             )
 
-    async def _send_model(self, connection: Connection, ticket: Ticket, offset: int) -> None:
-        if is_ticket_expired(self._context, ticket):
+    async def _send_download(
+        self, connection: Connection, ticket: Ticket, request: Download
+    ) -> None:
+        context, offset = self._context, request.offset
+        if is_ticket_expired(context, ticket):
             raise LomaraError("lease_ended", f"lease {ticket.lease} is past its deadline")
-        if offset > ticket.model.size:
-            raise LomaraError("invalid", f"{offset=} exceeds the model's {ticket.model.size} bytes")
-        if (model := self._context.memory_cache.get(ticket.model.id)) is None:
+        blobs = [ticket.get_blob(digest) for digest in request.blobs] or [ticket.model]
+        if offset > (size := sum(blob.size for blob in blobs)):
+            raise LomaraError("invalid", f"{offset=} exceeds the download's {size} bytes")
+        if len(blobs) == 1 and (content := context.memory_cache.get(blobs[0].id)) is not None:
+            contents = [content]
+        else:
             with send_pending_frames(connection):
-                model = await self._context.load_model(ticket)
-        self._context.load.record_transfer(is_upload=False)
-        await connection.send_header_and_body(
-            Body(len(model) - offset), model[offset:], self._count_download_part
-        )
+                contents = await asyncio.gather(*(self._load_blob(ticket, x) for x in blobs))
+        context.load.record_transfer(is_upload=False)
+        pace = self._count_download_part
+        await connection.send_header_and_body(Body(size - offset), contents[0][offset:], pace)
+        for previous, content in pairwise(contents):
+            offset = max(0, offset - len(previous))
+            await connection.send_body(content[offset:], pace)
+
+    async def _load_blob(self, ticket: Ticket, blob: Blob) -> memoryview:
+        try:
+            if (content := self._context.memory_cache.get(blob.id)) is not None:
+                return content
+            return await self._context.load_blob(ticket, blob)
+        except LomaraError as error:
+            if any(patch.blob.id == blob.id for patch in ticket.patches or ()):
+                # The client can download the whole model, so it must not retry.
+                raise LomaraError("not_found", f"cannot read a patch: {error.message}") from error
+            raise
 
     async def _count_download_part(self, remaining_bytes: int) -> int:
         size = min(remaining_bytes, _DOWNLOAD_PART_BYTES)

@@ -24,6 +24,7 @@ from lomara.protocol.errors import ErrorCode
 from lomara.protocol.identifiers import FIRST_HISTORY_ID, UNASSIGNED_TASK_ID
 from lomara.protocol.limits import NormExcess
 from lomara.protocol.link import MemberWeight, WorkerInfo
+from lomara.protocol.patches import INITIAL_PATCH_COUNT
 from lomara.protocol.site_api import SiteRules
 from lomara.protocol.tasks import Member, ModelInfo, TaskSpec, TaskStatus
 from lomara.protocol.values import Record
@@ -237,6 +238,15 @@ class RoundSummary(Struct):
     losses: list[float | None]  # Mean training loss, per member.
 
 
+class StoredPatch(Record):
+    """A patch between two models of a job. It holds no reference to either."""
+
+    blob_id: str
+    base_id: str
+    base_digest: str
+    model_id: str
+
+
 class Job(Struct):
     """The unit of leasing and aggregation: one task, or several that share a trunk."""
 
@@ -277,6 +287,8 @@ class Job(Struct):
     # By box name: the evaluations that it may be leased, in order. No list is empty.
     pending_evaluations: dict[str, list[PendingEvaluation]] = {}
     evaluation_review_time: float | None = 0.0  # When those are recomputed. None: not by time.
+    patches: list[StoredPatch] = []  # A chain, oldest first.
+    mean_patch_count: float = INITIAL_PATCH_COUNT  # In its boxes' recent downloads.
 
 
 class BoxResult(Record):

@@ -25,6 +25,8 @@ def _list_task_blobs(state: ClusterState, task: Task) -> Iterator[tuple[str | No
     yield job.model_id, "the model in training"
     yield job.trunk_id, "the model in training"
     yield job.optimizer_state_id, "optimizer state"
+    for patch in job.patches:
+        yield patch.blob_id, "version patches"
     for job_round in filter(None, (job.sealed_round, job.open_round)):
         for item in job_round.sums:
             yield item.blob_id, "unpublished updates"

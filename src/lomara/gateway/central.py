@@ -13,6 +13,7 @@ from lomara.protocol.gateways import get_worker_protocol_name
 from lomara.protocol.link import Directory, SumStored, WorkerInfo
 from lomara.protocol.placement import HANDSHAKE_BYTES, rank_workers
 from lomara.protocol.tensors import create_hasher
+from lomara.protocol.values import Blob
 from lomara.transport.connection import Connection
 from lomara.transport.messages import (
     MAX_SUM_HEADER_BYTES,
@@ -74,8 +75,9 @@ class CentralClient:
         for pool in self._pools.values():
             pool.close()
 
-    async def fetch_model(self, ticket: Ticket, destination: memoryview) -> None:
-        """A lease's ticket is the gateway's only right to a model. Raise "unavailable"."""
+    async def fetch_blob(self, ticket: Ticket, blob: Blob, destination: memoryview) -> None:
+        """A lease's ticket is the gateway's only right to a blob. Raise "unavailable"."""
+        digests = () if blob.id == ticket.model.id else (blob.digest,)
         offset, hasher = 0, create_hasher()
 
         def consume_part(part: memoryview) -> None:
@@ -88,13 +90,15 @@ class CentralClient:
                 raise ConnectionError("the model's size differs from the ticket's")
             await connection.receive_into(destination[offset:], consume_part)
 
-        workers = choose_workers(self._get_directory(), ticket.job, ticket.model.size, self._random)
+        workers = choose_workers(self._get_directory(), ticket.job, blob.size, self._random)
         try:
-            await self._send_request(workers, lambda: Download(ticket.text, offset), receive_model)
+            await self._send_request(
+                workers, lambda: Download(ticket.text, offset, digests), receive_model
+            )
         except LomaraError as error:
             # Other boxes wait for this fetch, and their own tickets may be accepted.
             raise LomaraError("unavailable", f"cannot fetch the model: {error.message}") from error
-        if hasher.hexdigest() != ticket.model.digest:
+        if hasher.hexdigest() != blob.digest:
             raise LomaraError("unavailable", f"the fetched model has digest {hasher.hexdigest()}")
 
     async def put_sum(self, job: str, request: PutSum, total: memoryview) -> SumStored:

@@ -18,6 +18,7 @@ from lomara.protocol.box import Evaluation, Resolve
 from lomara.protocol.clock import ClusterClock
 from lomara.protocol.gateway_api import GatewaySettings
 from lomara.protocol.gateways import get_gateway_node_name
+from lomara.protocol.values import Blob
 from lomara.security.profile import load_profile
 from lomara.storage.memory_cache import MemoryCache
 
@@ -59,7 +60,11 @@ class GatewayContext(IngestContext):
         )
         self.memory_cache = MemoryCache(self.get_memory_share(CACHE_MEMORY_SHARE), self.buffers)
         self.models = ModelCache(
-            directory.model_directory, self.buffers, self.memory_cache, self.central
+            directory.model_directory,
+            self.buffers,
+            self.memory_cache,
+            self.central,
+            policy.cache_mb * 1_000_000,
         )
         self.evaluations = HeldEvaluations(policy.min_sum_size)
         self.is_update_held: Callable[[str], bool] = lambda lease_id: False
@@ -69,14 +74,14 @@ class GatewayContext(IngestContext):
         ticket = decode_site_ticket(self._ticket_key, text)
         seconds = ticket.deadline - self.link.get_cluster_time() + self.policy.hold_seconds
         if self.link.has_quorum:
-            self.models.retain_model(ticket.model.id, self.cluster_clock.to_real_seconds(seconds))
+            self.models.retain_blobs(ticket, self.cluster_clock.to_real_seconds(seconds))
         return ticket
 
     def issue_ticket(self, ticket: Ticket, order: link.LeaseOrder) -> str:
         return order.ticket
 
-    async def load_model(self, ticket: Ticket) -> memoryview:
-        return await self.models.load_model(ticket)
+    async def load_blob(self, ticket: Ticket, blob: Blob) -> memoryview:
+        return await self.models.load_blob(ticket, blob)
 
     def send_report(self, report: link.Report) -> None:
         """Withhold what would abandon a held update, and what min_sum_size forbids."""

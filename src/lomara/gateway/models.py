@@ -1,26 +1,42 @@
-"""A gateway's base models: its memory, then its disk, then the cluster."""
+"""A gateway's base models and patches: its memory, then its disk, then the cluster."""
 
+import asyncio
 import contextlib
+import logging
 import os
 import time
+from collections.abc import Sequence
 from pathlib import Path
 
 from lomara.aggregator.tickets import Ticket
 from lomara.gateway.central import CentralClient
+from lomara.gateway.retention import RetainedBlobs
+from lomara.protocol.errors import LomaraError
+from lomara.protocol.patches import VersionPatch
+from lomara.protocol.tensors import create_hasher, parse_layout
+from lomara.protocol.tensors.patches import iterate_patched_parts
+from lomara.protocol.values import Blob
 from lomara.runtime.concurrency import SingleFlight
 from lomara.storage.buffers import BufferPool
 from lomara.storage.disk_threads import DiskThreads
 from lomara.storage.memory_cache import MemoryCache
 from lomara.storage.shared_cache import SharedCache
 
+logger = logging.getLogger(__name__)
+
 _THREAD_COUNT = 4
 
 
 class ModelCache:
-    """The gateway's workers share the directory, so a model crosses the wide-area link once."""
+    """The gateway's workers share the directory, so a blob crosses the wide-area link once."""
 
     def __init__(
-        self, directory: Path, buffers: BufferPool, memory_cache: MemoryCache, client: CentralClient
+        self,
+        directory: Path,
+        buffers: BufferPool,
+        memory_cache: MemoryCache,
+        client: CentralClient,
+        cache_bytes: int,
     ) -> None:
         self._buffers = buffers
         self._memory_cache = memory_cache
@@ -28,38 +44,75 @@ class ModelCache:
         self._threads = DiskThreads("models", _THREAD_COUNT)
         self._files = SharedCache(directory, buffers, self._threads)
         self._loads: SingleFlight[memoryview] = SingleFlight()
-        self._use_times: dict[str, float] = {}  # Until when each is needed, as a Unix time.
+        self._retained = RetainedBlobs(cache_bytes)
 
     def close(self) -> None:
         self._threads.close()
 
-    def retain_model(self, model_id: str, real_seconds: float) -> None:
-        use_time = time.time() + real_seconds
-        self._use_times[model_id] = max(use_time, self._use_times.get(model_id, 0.0))
+    def retain_blobs(self, ticket: Ticket, real_seconds: float) -> None:
+        self._retained.record_ticket(ticket, time.time() + real_seconds)
 
-    async def load_model(self, ticket: Ticket) -> memoryview:
-        return await self._loads.run(ticket.model.id, lambda: self._load_model(ticket))
+    async def load_blob(self, ticket: Ticket, blob: Blob) -> memoryview:
+        return await self._loads.run(blob.id, lambda: self._load_blob(ticket, blob))
 
     async def delete_unused_files(self) -> None:
         """A file's modification time tells the other workers that it is still needed."""
-        now = time.time()
-        self._use_times = {key: value for key, value in self._use_times.items() if value > now}
-        await self._threads.run(self._delete_unused_files, list(self._use_times))
+        await self._threads.run(self._delete_unused_files, self._retained.list_ids(time.time()))
 
-    def _delete_unused_files(self, used_model_ids: list[str]) -> None:
-        for model_id in used_model_ids:
+    def _delete_unused_files(self, used_ids: list[str]) -> None:
+        for blob_id in used_ids:
             with contextlib.suppress(FileNotFoundError):
-                os.utime(self._files.store.get_path(model_id))
+                os.utime(self._files.store.get_path(blob_id))
         self._files.delete_old_files()
 
-    async def _load_model(self, ticket: Ticket) -> memoryview:
-        data = await self._files.read_or_claim(ticket.model)
+    async def _load_blob(self, ticket: Ticket, blob: Blob) -> memoryview:
+        data = await self._files.read_or_claim(blob)
         if data is None:
             try:
-                buffer = self._buffers.allocate(ticket.model.size)
-                await self._client.fetch_model(ticket, buffer)
+                buffer = self._buffers.allocate(blob.size)
+                if not (blob.id == ticket.model.id and await self._patch_model(ticket, buffer)):
+                    await self._client.fetch_blob(ticket, blob, buffer)
                 data = buffer
             finally:
-                await self._files.finish_fetch(ticket.model, data)
-        self._memory_cache.add(ticket.model.id, data)
+                await self._files.finish_fetch(blob, data)
+        if blob.id == ticket.model.id:
+            self._retained.record_model(ticket, time.time())
+        self._memory_cache.add(blob.id, data)
         return data
+
+    async def _patch_model(self, ticket: Ticket, destination: memoryview) -> bool:
+        """Return whether an earlier version and its patches gave the ticket's model."""
+        chain = ticket.patches or ()
+        try:
+            for index in reversed(range(len(chain))):
+                if (base := await self._read_base(chain[index])) is not None:
+                    loads = (self.load_blob(ticket, patch.blob) for patch in chain[index:])
+                    patches = await asyncio.gather(*loads)
+                    digest = await asyncio.to_thread(_apply_patches, base, patches, destination)
+                    if digest != ticket.model.digest:
+                        raise LomaraError("corrupt", f"the patched model has digest {digest}")
+                    return True
+        except (LomaraError, OSError) as error:
+            logger.warning("fetching the whole model of job %s: %s", ticket.job, error)
+        return False
+
+    async def _read_base(self, patch: VersionPatch) -> memoryview | None:
+        if (base := self._memory_cache.get(patch.base_id)) is not None:
+            return base
+        read = self._files.store.read
+        try:
+            return await self._threads.run(
+                read, patch.base_id, patch.base_digest, self._buffers.allocate
+            )
+        except LomaraError:  # It is absent or damaged.
+            return None
+
+
+def _apply_patches(base: memoryview, patches: Sequence[memoryview], destination: memoryview) -> str:
+    """Return the digest of the result."""
+    hasher, offset = create_hasher(), 0
+    for part in iterate_patched_parts(base, parse_layout(base), patches):
+        hasher.update(part)
+        destination[offset : offset + len(part)] = part
+        offset += len(part)
+    return hasher.hexdigest()

@@ -12,7 +12,7 @@ from lomara.config import Host, Port
 from lomara.protocol.addresses import check_host, parse_address
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.gateways import MAX_GATEWAY_WORKER_COUNT, MAX_HOLD_SECONDS
-from lomara.protocol.values import PositiveInt
+from lomara.protocol.values import NonNegativeInt, PositiveInt
 from lomara.runtime.paths import expand_key_path
 from lomara.runtime.toml import load_toml
 from lomara.security.credentials import Credentials
@@ -37,6 +37,7 @@ class GatewayPolicy(Struct, kw_only=True, forbid_unknown_fields=True):
     hold_seconds: Annotated[float, Meta(ge=0, le=MAX_HOLD_SECONDS)] = DEFAULT_HOLD_SECONDS
     spool_budget_mb: PositiveInt | None = None  # None: a share of the disk's free space.
     memory_budget_mb: PositiveInt = 2_000  # For each worker.
+    cache_mb: NonNegativeInt = 20_000  # Of the files that no lease needs, kept for later leases.
 
     def __post_init__(self) -> None:
         if self.host in ("0.0.0.0", "::"):

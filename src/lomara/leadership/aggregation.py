@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 
 from lomara.core.blobs import get_blob
 from lomara.core.jobs.members import create_head_rules, get_optimizer
+from lomara.core.jobs.patches import plan_patch_bits
 from lomara.core.rounds.learning_rates import compute_recent_staleness, set_default_learning_rate
 from lomara.core.rounds.statistics import plan_statistics
 from lomara.core.state import ClusterState, Job, Round, Worker
@@ -311,6 +312,7 @@ class AggregationDispatcher:
             variance_tensors=variance_tensors,
             noise_deviation=noise_deviation,
             statistics=statistics,
+            patch_bits=plan_patch_bits(self._state, job),
             has_unknown_variances=self._state.tasks[job.tasks[0]].info.has_unknown_statistics,
             tensor_orders=list_tensor_orders(self._state.tasks[name].spec for name in job.tasks),
         )

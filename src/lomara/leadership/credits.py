@@ -8,6 +8,7 @@ from lomara.core.observer import StateObserver, StopReason
 from lomara.core.state import ClusterState, Job, Lease
 from lomara.protocol.box import Release
 from lomara.protocol.link import Credits
+from lomara.protocol.patches import estimate_download_bytes
 from lomara.protocol.values import BYTES_PER_MEGABIT
 
 # The credits of a worker that has advertised none.
@@ -56,7 +57,8 @@ class _JobUsage:
         else:
             seconds = max(self.nominal_seconds, state.time - self.first_start_time)
         self.lease_rate = 1 / max(state.clock.to_real_seconds(seconds), MIN_LEASE_SECONDS)
-        self.byte_rate = self.lease_rate * (self.job.download_bytes + self.job.upload_bytes)
+        download_bytes = estimate_download_bytes(self.job.download_bytes, self.job.spec.encoding)
+        self.byte_rate = self.lease_rate * (download_bytes + self.job.upload_bytes)
 
 
 @dataclass(slots=True)
@@ -247,5 +249,6 @@ class CreditLedger(StateObserver):
 
     def _compute_nominal_seconds(self, job: Job, lease: Lease) -> float:
         downlink_mbps = self._state.boxes[lease.box].capacity.downlink_mbps
-        transfer = job.download_bytes / downlink_mbps + lease.upload_bytes / lease.uplink_mbps
+        download_bytes = estimate_download_bytes(job.download_bytes, job.spec.encoding)
+        transfer = download_bytes / downlink_mbps + lease.upload_bytes / lease.uplink_mbps
         return job.spec.train_seconds * lease.work_fraction + transfer / BYTES_PER_MEGABIT

@@ -10,6 +10,7 @@ from lomara.core.blobs import get_blob
 from lomara.core.jobs.composition import combine_specs, list_scalars
 from lomara.core.jobs.members import list_buffer_tensors
 from lomara.core.leases.extensions import get_extension_limit
+from lomara.core.jobs.patches import list_lease_patches
 from lomara.core.leases.lifecycle import get_lease_jobs
 from lomara.core.leases.slices import list_changed_slices
 from lomara.core.rounds.sealing import get_end_time
@@ -101,6 +102,7 @@ def _create_terms(state: ClusterState, lease: Lease) -> LeaseTerms:
         privacy=privacy,
         min_updates=spec.min_updates,
         member_scalars={x.name: list_scalars([x]) for x in specs} if len(specs) > 1 else None,
+        patches=list_lease_patches(state, get_lease_jobs(state, lease)[0], lease),
         max_sample_counts=limits if len(set(limits)) > 1 else (),
     )
 

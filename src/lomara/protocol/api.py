@@ -495,6 +495,13 @@ class IntegerLimits(Struct):
     table: int
 
 
+class VersionRounding(Struct):
+    """How a version of a `quantized` task was rounded to its predecessor plus a patch."""
+
+    threshold: float  # The fraction of a step from which a change rounds away from zero.
+    steps: dict[str, float]  # By tensor. Every other tensor is exact.
+
+
 class Manifest(Struct):
     format_version: int
     total_weight: float  # The mean delta is the sum of weight * delta over this.
@@ -504,6 +511,7 @@ class Manifest(Struct):
     trunk_total_weight: float | None = None  # If set, total_weight applies only to head_tensors.
     has_lost_base: bool = False  # The version keeps the previous one's normalization statistics.
     head_integer_limits: IntegerLimits | None = None  # Replaces integer_limits in head_tensors.
+    rounding: VersionRounding | None = None
 
 
 # Credentials.

@@ -22,6 +22,7 @@ from lomara.protocol.values import (
     MemberSampleCounts,
     Name,
     NonNegativeFloat,
+    NonNegativeInt,
     PositiveFloat,
     PositiveInt,
     TaskScalars,
@@ -102,7 +103,7 @@ class Message(Struct, tag_field="type", gc=False):
     """A control message. One WebSocket message holds one."""
 
 
-class Release(Message, tag="release", forbid_unknown_fields=True):
+class Release(Message, tag="release", forbid_unknown_fields=True, omit_defaults=True):
     """The lease's capacity is free. Sent once for every grant, also a refused one."""
 
     lease: LeaseId
@@ -111,6 +112,9 @@ class Release(Message, tag="release", forbid_unknown_fields=True):
     download_seconds: NonNegativeFloat = 0.0
     train_seconds: NonNegativeFloat = 0.0
     upload_seconds: NonNegativeFloat = 0.0
+    # Only for a grant with `patches`, and from a box that has a cache.
+    download_bytes: NonNegativeInt | None = None
+    patch_count: NonNegativeInt = 0  # Of the patches that gave the base model.
 
     @property
     def active_seconds(self) -> float:
@@ -179,6 +183,12 @@ class Welcome(Message, tag="welcome"):
     accepts_releases: bool = False  # Likewise, for Hello.releases.
 
 
+class GrantedPatch(Struct, gc=False):
+    base_digest: str  # Of the model that it applies to.
+    digest: str
+    size: int
+
+
 class Grant(Message, tag="grant"):
     """A lease. It may be delivered twice; a box ignores a lease ID that it has seen."""
 
@@ -220,6 +230,8 @@ class Grant(Message, tag="grant"):
     discard_residual: bool = False  # The box's last update of the job was rejected as invalid.
     tensor_orders: TensorOrders | None = None  # They replace those in the model's metadata.
     max_extension_seconds: float = 0.0  # 0: the box sends no Extend.
+    # The chain that ends with the base model. If not None, later grants may patch this model.
+    patches: tuple[GrantedPatch, ...] | None = None
 
     @property
     def bundle(self) -> str | None:

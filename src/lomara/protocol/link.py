@@ -24,6 +24,7 @@ from lomara.protocol.errors import ErrorCode
 from lomara.protocol.gateways import MAX_SUM_SIZE
 from lomara.protocol.health import WorkerHealth
 from lomara.protocol.limits import NormExcess, UpdateLimits
+from lomara.protocol.patches import VersionPatch
 from lomara.protocol.statistics import StatisticsPlan
 from lomara.protocol.tasks import (
     Encoding,
@@ -206,6 +207,7 @@ class RoundAggregated(Tagged, tag="RoundMerged"):
     other_manifests: tuple[Blob, ...] = ()
     # The versions whose statistics are in optimizer_state. None: the model has no statistics.
     stored_base_versions: tuple[int, ...] | None = None
+    patch: Blob | None = None  # From the job's previous model to `model`.
 
 
 class JobComposed(Tagged):
@@ -325,6 +327,8 @@ class LeaseTerms(Record):
     member_scalars: dict[str, tuple[str, ...]] | None = None  # In a merged job.
     max_sample_counts: tuple[int, ...] = ()  # One per member, if they differ.
     tensor_orders: TensorOrders | None = None
+    # The chain that ends with `model`. None: no later version will be a patch of it.
+    patches: tuple[VersionPatch, ...] | None = None
 
 
 class LeaseOrder(Record):
@@ -491,6 +495,7 @@ class AggregateRound(Tagged, tag="MergeRound"):
     statistics: StatisticsPlan | None = None  # None: the model has no statistics.
     has_unknown_variances: bool = False  # Any vector may be one.
     tensor_orders: TensorOrders | None = None  # To record in the next model's metadata.
+    patch_bits: float | None = None  # For each parameter of the patch. None: round nothing.
 
 
 class ComposeJob(Tagged):

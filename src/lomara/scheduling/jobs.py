@@ -7,7 +7,9 @@ from lomara.core.jobs.demand import get_open_version
 from lomara.core.rounds.sealing import MAX_ROUND_FACTOR, get_end_time
 from lomara.core.state import ClusterState, Job
 from lomara.protocol.box import Capacity
+from lomara.protocol.patches import estimate_download_bytes
 from lomara.scheduling import policy
+from lomara.scheduling.downloads import DownloadEstimates
 from lomara.scheduling.ledger import WINDOW_SECONDS, Ledger
 from lomara.scheduling.requirements import MEGABITS_PER_BYTE, Requirements
 from lomara.scheduling.supply import Supply
@@ -29,11 +31,13 @@ class JobState:
 
         # From the spec.
         spec = job.spec
-        sizes = (job.download_bytes, job.upload_bytes)
+        download_bytes = estimate_download_bytes(job.download_bytes, spec.encoding)
+        sizes = (download_bytes, job.upload_bytes)
         self.requirements = Requirements(spec, job.tenants, job.tasks, *sizes)
         self.compute_units = spec.compute_units
         self.declared_uplink = spec.uplink_mbps or 0.0
-        self.download_megabits = job.download_bytes * MEGABITS_PER_BYTE
+        self.download_megabits = download_bytes * MEGABITS_PER_BYTE  # The mean over leases.
+        self.downloads = DownloadEstimates(job)
         self.upload_megabits = job.upload_bytes * MEGABITS_PER_BYTE
         self.has_rounds = spec.max_versions != 0  # Otherwise it only evaluates.
         self.min_updates = spec.min_updates if self.has_rounds else 0
@@ -125,6 +129,7 @@ class JobState:
             self.open_time, self.started_seconds = job.open_round.open_time, 0.0
             self.lag_seconds = min(self.lag_seconds + self.lag_error, policy.MAX_LAG_SECONDS)
             self.opening_lag, self.lag_error = max(self.lag_seconds, 0.0), 0.0
+        self.downloads.update_chain(state, job)
         self._member_minimums = {x: state.tasks[x].spec.min_updates for x in job.tasks}
         self.end_time = get_end_time(job)
         self.oldest_base_version = get_open_version(state, job) - 1 - spec.max_staleness

@@ -163,6 +163,8 @@ class SchedulingObserver(StateObserver):
             return
         if release is not None and lease.train and reason in ("uploaded", "expired"):
             estimates.record_release(box, held, release, time)
+        if release is not None:
+            held.job.downloads.record_release(lease, release)
         record_participation(held, -1)
         self._set_slice(held, 0.0, max(time, held.change_time))
         seconds, job = held.run_seconds * lease.slot_count, held.job
@@ -305,6 +307,7 @@ class SchedulingObserver(StateObserver):
                 job.train_seconds *= _get_declared_seconds(job) / _get_declared_seconds(parent)
             job.totals, job.discard_times = job.ledger.get_totals(now), parent.discard_times
         if parent and parent.job is job.job:
+            job.downloads = parent.downloads
             self._reset_estimates(parent, job)
 
     def _reset_estimates(self, previous: JobState, job: JobState) -> None:

@@ -225,12 +225,13 @@ class BoxTransferClient:
         pace: Pacer | None = None,
         model_size: float = math.inf,
         on_failure: FailureListener = lambda seconds: None,
+        offset: int = 0,
+        blobs: tuple[str, ...] = (),
     ) -> None:
-        """Pass each byte of the base model to `consume` once, in order.
+        """Pass each byte of the base model or of `blobs`, from `offset`, to `consume` once.
 
         The caller checks the digest. An OSError from `consume` becomes a LomaraError.
         """
-        offset = 0
 
         def consume_part(part: memoryview) -> None:
             nonlocal offset
@@ -241,7 +242,8 @@ class BoxTransferClient:
             offset += len(part)
 
         async def attempt(address: str) -> None:
-            request, channel = Download(ticket, offset), self._open_channel(address, model_size)
+            request = Download(ticket, offset, blobs)
+            channel = self._open_channel(address, model_size)
             connection, reply = await self._pool.send_request(address, request, channel)
             with self._pool.use(connection):
                 end = offset + expect_reply(reply, Body).size

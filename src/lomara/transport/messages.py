@@ -12,6 +12,7 @@ from lomara.protocol.box import Evaluation, Receipt, Rejection
 from lomara.protocol.errors import ErrorCode
 from lomara.protocol.gateways import MAX_SUM_SIZE
 from lomara.protocol.link import RoundInputs, SumStored
+from lomara.protocol.patches import MAX_PATCH_COUNT
 from lomara.protocol.values import (
     Affinity,
     Blob,
@@ -40,11 +41,12 @@ class Request(Struct, tag_field="type", forbid_unknown_fields=True, gc=False):
     """A client's header. A connection carries one request at a time."""
 
 
-class Download(Request, tag="download"):
-    """Read the lease's base model from `offset` to its end."""
+class Download(Request, tag="download", omit_defaults=True):
+    """Read the lease's base model, or else the concatenated `blobs`, from `offset` to the end."""
 
     ticket: str
     offset: NonNegativeInt = 0
+    blobs: Annotated[tuple[Digest, ...], Meta(max_length=MAX_PATCH_COUNT)] = ()
 
 
 class Upload(Request, tag="upload", omit_defaults=True):

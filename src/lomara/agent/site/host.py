@@ -14,7 +14,7 @@ from lomara.agent.site.pool import TrainerPool
 from lomara.agent.site.programs import Programs
 from lomara.agent.site.storage import StateDirectory
 from lomara.agent.site.work import TaskHistory, TrainerWork
-from lomara.agent.work import BoxHost, Outcome, Update, Work
+from lomara.agent.work import BoxHost, Outcome, Update, VersionCache, Work
 from lomara.protocol.box import Capacity, Grant, Receipt, Rejection, Slices
 from lomara.protocol.uplink import divide_uplink
 from lomara.protocol.values import BundleDigest, Name
@@ -40,6 +40,8 @@ class SiteHost(BoxHost):
     def apply_policy(self, policy: Policy) -> None:
         self.policy = policy
         self.reports_timings = TIMINGS_SCALAR in policy.scalars
+        self.state.cache.limit_bytes = policy.cache_mb * 1_000_000
+        self.state.cache.evict_files()
         self._pool.set_capacity(policy.get_capacity())
         self.availability.apply_policy(policy)
 
@@ -78,8 +80,11 @@ class SiteHost(BoxHost):
             self.availability.can_run_bundles and self.policy.is_bundle_allowed(grant.bundle)
         ):
             return "bundle"
-        free_bytes = shutil.disk_usage(self.state.path).free
-        return "disk" if free_bytes < _DISK_BYTES_PER_MODEL_BYTE * grant.model_size else None
+        required_bytes = _DISK_BYTES_PER_MODEL_BYTE * grant.model_size
+        if shutil.disk_usage(self.state.path).free >= required_bytes:
+            return None
+        self.state.cache.evict_files(min_free_bytes=required_bytes)
+        return "disk" if shutil.disk_usage(self.state.path).free < required_bytes else None
 
     def create_work(self, grant: Grant) -> Work:
         key = (grant.trainer, *grant.task_ids, *(member.task for member in grant.members))
@@ -94,6 +99,10 @@ class SiteHost(BoxHost):
             self.clock,
             self._get_upload_mbps,
         )
+
+    def open_version_cache(self, grant: Grant, work: Work) -> VersionCache:
+        assert isinstance(work, TrainerWork)
+        return work.version_cache
 
     def _get_upload_mbps(self, grant: Grant) -> float:
         """Return the lease's rate if all of the box's running leases upload at once."""

@@ -25,7 +25,7 @@ from lomara.protocol.box import (
 from lomara.protocol.bundles import Entry
 from lomara.protocol.eligibility import get_bundle_key
 from lomara.protocol.tasks import STANDARD_SCALARS, TrainerConfig
-from lomara.protocol.values import BundleDigest, Name, PositiveFloat
+from lomara.protocol.values import BundleDigest, Name, NonNegativeInt, PositiveFloat
 from lomara.runtime.paths import expand_key_path
 from lomara.runtime.toml import load_toml
 from lomara.transport.proxies import parse_proxy
@@ -88,6 +88,7 @@ class Policy(_Table):
     scalars: Names = (*STANDARD_SCALARS, AFFINITY_SCALAR, TIMINGS_SCALAR)
     privacy: PrivacyRules | None = None
     state_directory: str = "lomara-agent"
+    cache_mb: NonNegativeInt = 10_000  # Of the models that are kept to save later downloads.
     proxy: str | None = None
     require_gateway: bool = False  # Without a live gateway of its site, the box stays idle.
     format_version: Literal[1] = 1

@@ -11,6 +11,7 @@ from typing import Literal
 
 import msgspec
 
+from lomara.agent.site.cache import FileCache
 from lomara.agent.site.egress import list_log_paths
 from lomara.agent.site.residuals import get_residual_name
 from lomara.agent.site.task_directories import TaskDirectories
@@ -69,6 +70,7 @@ class StateDirectory:
         self.log_directory = path / "trainer-logs"
         self.egress_log_path = path / "egress.jsonl"
         self.bundle_directory = path / "bundles"
+        self.cache = FileCache(path / "cache")
         self._lease_root = path / "leases"
         self.exchange_directory = path / "sandboxes"
         self._residual_root = path / "residuals"
@@ -88,6 +90,7 @@ class StateDirectory:
         """Return what no sandbox may see as a whole."""
         roots = [self._lease_root, self._residual_root, self._tasks.root, self._tasks.record_root]
         roots += [self.bundle_directory, self.exchange_directory, self.log_directory]
+        roots.append(self.cache.root)
         return [self.identity_directory, *list_log_paths(self.egress_log_path), *roots]
 
     def create_lease_files(self, grant: Grant) -> LeaseFiles:

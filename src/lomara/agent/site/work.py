@@ -14,6 +14,7 @@ from lomara.agent.site.programs import Programs
 from lomara.agent.site.residuals import load_inherited_residual, record_merged_job
 from lomara.agent.site.storage import StateDirectory
 from lomara.agent.site.timing import LeaseTimer
+from lomara.agent.site.versions import VersionFiles
 from lomara.agent.training.messages import (
     MODEL_FILE_NAME,
     RESIDUAL_FILE_NAME,
@@ -84,6 +85,7 @@ class TrainerWork:
         self._files = state.create_lease_files(grant)
         self._residual_path = self._files.residual_path  # The one that the update carries.
         self._model_path = self._files.directory / MODEL_FILE_NAME
+        self.version_cache = VersionFiles(state.cache, grant, self._model_path)
         self._has_process = False
         self._has_slow_import = False
         # Fetching and importing the code overlap the model's download.

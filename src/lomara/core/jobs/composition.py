@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from lomara.core.blobs import add_blob, discard_blobs, is_referenceable, release_blob, retain_blob
 from lomara.core.context import Context
 from lomara.core.jobs.demand import is_waiting_for_members, refresh_demand
+from lomara.core.jobs.patches import drop_patches
 from lomara.core.leases.lifecycle import get_job_leases
 from lomara.core.rounds.sealing import (
     advance_round,
@@ -139,6 +140,7 @@ def remove_job(context: Context, job: Job) -> None:
         *list_sum_ids(job.open_round),
     ):
         release_blob(context, blob_id)
+    drop_patches(context, job, len(job.patches))
     context.observer.on_job_removed(job)
 
 
@@ -237,6 +239,7 @@ def _create_child(state: ClusterState, parent: Job, group: list[str]) -> Job:
     child.contributors = parent.contributors - parent.open_round.refused_boxes
     child.empty_members = dict(parent.empty_members)
     child.invalid_boxes = set(parent.invalid_boxes)
+    child.mean_patch_count = parent.mean_patch_count
     child.abort_count = parent.abort_count
     child.model_norm = parent.model_norm
     child.norms = copy.deepcopy(parent.norms)

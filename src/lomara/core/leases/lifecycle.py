@@ -10,6 +10,7 @@ from lomara.core.evaluations.means import can_be_leased
 from lomara.core.evaluations.retries import record_missing_result
 from lomara.core.evaluations.state import VersionKey
 from lomara.core.jobs.demand import get_latest_version
+from lomara.core.jobs.patches import record_patch_count
 from lomara.core.leases.states import DECIDED_STATES, RUNNING_STATES, SLICE_STATES
 from lomara.core.observer import StopReason
 from lomara.core.state import CAPACITY_TOLERANCE, Box, ClusterState, Job, Lease, Task
@@ -253,6 +254,9 @@ def release_lease(
     lease.apply_capacity_event("release")
     recompute_free_capacity(box)
     record_usage(state, lease, box.site, release, is_upload_confirmed)
+    if release.patch_count:
+        for job in get_lease_jobs(state, lease):
+            record_patch_count(job, release.patch_count)
     if not is_upload_confirmed and lease.result_state == "open":
         lease.apply_result_event("claim")
     is_open = lease.result_state not in DECIDED_STATES

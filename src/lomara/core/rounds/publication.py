@@ -4,6 +4,7 @@ from lomara.core.blobs import add_blob, discard_blobs, is_referenceable, release
 from lomara.core.context import Context
 from lomara.core.jobs.demand import finish_if_complete, refresh_demand
 from lomara.core.jobs.families import record_affinity
+from lomara.core.jobs.patches import append_patch
 from lomara.core.rounds.learning_rates import compute_recent_staleness
 from lomara.core.rounds.sealing import advance_round
 from lomara.core.state import ClusterState, Job, Round, RoundSummary, Task, Version
@@ -21,8 +22,7 @@ def publish_round(context: Context, report: RoundAggregated) -> None:
     job = state.jobs.get(report.job)
     sealed = job.sealed_round if job else None
     blobs = [report.model, report.manifest, *report.member_models, *report.other_manifests]
-    if report.optimizer_state:
-        blobs.append(report.optimizer_state)
+    blobs += filter(None, (report.optimizer_state, report.patch))
     if (
         job is None
         or sealed is None
@@ -60,6 +60,7 @@ def publish_round(context: Context, report: RoundAggregated) -> None:
             means.version, task.site_metrics[site] = version.number, means
         append_version(context, job, task, version)
 
+    append_patch(context, job, report)
     replaced_ids = [job.model_id, job.optimizer_state_id, *(item.blob_id for item in sealed.sums)]
     job.model_id, job.model_norm = add_blob(state, report.model), report.model_norm
     optimizer_state = report.optimizer_state

@@ -15,6 +15,7 @@ from lomara.core.context import Context
 from lomara.core.jobs.composition import mark_replaced_trunks, split_job
 from lomara.core.jobs.demand import get_latest_version, refresh_demand, refresh_evaluations
 from lomara.core.jobs.inputs import find_unreadable_inputs, list_pending_rounds
+from lomara.core.jobs.patches import drop_unreadable_patches
 from lomara.core.jobs.splits import record_split
 from lomara.core.leases.lifecycle import get_job_leases, revoke_lease
 from lomara.core.rounds.publication import append_version
@@ -56,6 +57,7 @@ def set_unreadable_blobs(context: Context, command: SetUnreadableBlobs) -> None:
     state.unreadable_blob_ids.update(command.added)
     state.unreadable_blob_ids.difference_update(command.removed)
     for job in state.jobs.values():
+        drop_unreadable_patches(context, job, state.unreadable_blob_ids)
         is_stalled = bool(find_unreadable_inputs(state, job))
         if is_stalled != (job.name in stalled_jobs):
             refresh_demand(context, job, changed=True)

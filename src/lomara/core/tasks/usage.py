@@ -96,6 +96,8 @@ def record_usage(
     slot_seconds = lease.slot_count * (lease.active_seconds + _get_outage_seconds(lease, release))
     upload_bytes = lease.upload_bytes if is_uploaded and is_upload_confirmed else 0
     download_bytes = state.blobs[lease.model_id].size if is_downloaded else 0
+    if release.download_bytes is not None:
+        download_bytes = min(release.download_bytes, state.blobs[lease.model_id].size)
     _add_usage(state, lease, site, slot_seconds, upload_bytes, download_bytes)
 
 

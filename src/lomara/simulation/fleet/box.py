@@ -10,11 +10,12 @@ from dataclasses import dataclass
 from lomara.agent.box import Box
 from lomara.agent.connector import Connector
 from lomara.agent.pacing import Link
-from lomara.agent.work import BoxHost, Outcome, Update, Work
+from lomara.agent.work import BoxHost, Outcome, Update, VersionCache, Work
 from lomara.protocol.box import Grant, Receipt, Rejection, Slices
 from lomara.protocol.clock import ClusterClock
 from lomara.protocol.values import BYTES_PER_MEGABIT
 from lomara.simulation.clock import WorkloadClock
+from lomara.simulation.fleet.versions import HeldPrefix
 from lomara.simulation.fleet.work import SimulatedWork, SketchedUpdate
 from lomara.simulation.models import ModelCatalog
 from lomara.simulation.population import SimulatedBox
@@ -60,6 +61,7 @@ class FleetBox(BoxHost):
         _set_chunk_seconds(self.box.uplink, context.clock, bool(spec.throttles))
         self._runner: asyncio.Task[None] | None = None
         self._uploads: dict[str, SketchedUpdate] = {}  # By lease.
+        self._held_versions: dict[tuple[str, ...], HeldPrefix] = {}
         self._upload_rates: dict[str, list[tuple[float, float]]] = {}  # By lease.
         self._slice_time: float | None = None  # Of slices whose rates are about to change.
         if spec.capacity.borrows_uplink:
@@ -126,6 +128,10 @@ class FleetBox(BoxHost):
 
     def create_work(self, grant: Grant) -> Work:
         return SimulatedWork(self._context.catalog, self._spec, grant, self._context.clock)
+
+    def open_version_cache(self, grant: Grant, work: Work) -> VersionCache:
+        assert isinstance(work, SimulatedWork)
+        return work.open_cache(self._held_versions)
 
     def record_refusal(self, grant: Grant, reason: str) -> None:
         self._context.record(

@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 from lomara.agent.work import HeldOutMetrics, Update, WorkResult
 from lomara.protocol.box import Grant
 from lomara.protocol.clock import ClusterClock
+from lomara.simulation.fleet.versions import HeldPrefix, PrefixCache
 from lomara.simulation.models import ModelCatalog
 from lomara.simulation.population import EVALUATION_TIME_FRACTION, SimulatedBox
 
@@ -66,6 +67,9 @@ class SimulatedWork:
     def consume_model(self, part: memoryview) -> None:
         if (missing_size := self._job.prefix_size - len(self._model_prefix)) > 0:
             self._model_prefix += part[:missing_size]
+
+    def open_cache(self, held: dict[tuple[str, ...], HeldPrefix]) -> PrefixCache:
+        return PrefixCache(held, self._grant, self._model_prefix, self._job.prefix_size)
 
     async def compute_result(self) -> WorkResult:
         grant, box, model = self._grant, self._box, self._model_prefix

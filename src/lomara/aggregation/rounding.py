@@ -1,0 +1,194 @@
+"""Rounds a `quantized` job's next model to its predecessor plus a small patch.
+
+What the rounding drops is the residual. It stays in the optimizer state and joins the next round's
+change, so errors do not add up. docs/aggregation.md has the formulas.
+"""
+
+import math
+from collections.abc import Mapping, Sequence
+from functools import partial
+from itertools import cycle
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+
+from lomara.aggregation.blocks import map_ranges
+from lomara.protocol.api import VersionRounding
+from lomara.protocol.patches import ROUNDING_THRESHOLD
+from lomara.protocol.tasks import Member
+from lomara.protocol.tensors import DTYPES, Array, Buffer, Layout, TensorEntry, parse_layout
+from lomara.protocol.tensors.dtypes import get_sum_dtype
+from lomara.protocol.tensors.layout import view_components
+from lomara.protocol.tensors.levels import CHUNK_SIZE, MAX_LEVEL, encode_levels
+from lomara.protocol.tensors.members import select_member_tensors
+from lomara.protocol.tensors.patches import (
+    MAX_VALUES,
+    PATCH_MAGIC,
+    STEP,
+    RecordKind,
+    add_levels,
+)
+
+RESIDUAL_PREFIX = "residual/"  # Of a rounded tensor's name in the optimizer state.
+# The smallest tensors, such as biases, stay exact within an allowance that they share.
+_MAX_EXACT_SIZE = 4096
+_MIN_EXACT_BYTES = 16 * 1024
+_EXACT_BITS_PER_PARAMETER = 0.05
+# The exact tensors' bytes count toward a patch's size, but take at most this part of it.
+_MAX_EXACT_FRACTION = 0.5
+_SAMPLE_SIZE = 1 << 14
+_STEP_SEARCH_COUNT = 12
+# The bounds of a step, relative to its tensor's largest change.
+_MIN_RELATIVE_STEP = 32 / MAX_LEVEL
+_MAX_RELATIVE_STEP = 0.975 / ROUNDING_THRESHOLD
+
+
+class Rounding(NamedTuple):
+    patch: bytes
+    steps: dict[str, float]  # Of each tensor that was rounded.
+
+
+class _RoundedTensor(NamedTuple):
+    """Flat views. `output` has the exact values at first, and `residual` the exact change."""
+
+    dtype: str
+    current: Array
+    output: Array
+    residual: Array
+
+    def compute_difference(self, indices: slice) -> Array:
+        """A change that the dtype cannot hold yet takes no bits."""
+        work_dtype = DTYPES[get_sum_dtype(self.dtype)]
+        output, current = self.output[indices], self.current[indices]
+        difference: Array = np.subtract(output, current, dtype=work_dtype)
+        return difference
+
+    def list_blocks(self) -> list[slice]:
+        starts = range(0, self.current.size, CHUNK_SIZE)
+        return [slice(start, start + CHUNK_SIZE) for start in starts]
+
+
+def select_rounded_tensors(layout: Layout, parameter_names: Sequence[str]) -> set[str]:
+    """Return those of parameter_names that a version rounds."""
+    entries = {x: layout.tensors[x] for x in parameter_names}
+    entries = {name: entry for name, entry in entries.items() if entry.dtype in MAX_VALUES}
+    parameter_count = sum(entry.element_count for entry in entries.values())
+    allowance_bytes = max(_MIN_EXACT_BYTES, parameter_count * _EXACT_BITS_PER_PARAMETER / 8)
+    names = set()
+    for name, entry in sorted(entries.items(), key=lambda item: (item[1].element_count, item[0])):
+        allowance_bytes -= entry.end - entry.start
+        if entry.element_count >= _MAX_EXACT_SIZE or allowance_bytes < 0:
+            names.add(name)
+    return names
+
+
+def round_model(
+    model: Buffer, output: Buffer, state: Buffer, bits_per_parameter: float, thread_count: int
+) -> Rounding:
+    """Round each tensor of `output` that has a residual in `state`, and update that residual."""
+    layout, state_tensors = parse_layout(model), parse_layout(state).tensors
+    records: dict[str, list[Buffer]] = {}
+    tensors = {}
+    for name, entry in layout.tensors.items():
+        if residual_entry := state_tensors.get(RESIDUAL_PREFIX + name):
+            current, exact = view_components(model, entry), view_components(output, entry)
+            residual = view_components(state, residual_entry)
+            tensors[name] = _RoundedTensor(entry.dtype, current, exact, residual)
+        else:
+            records[name] = _encode_exact_record(model, output, entry)
+    exact_bytes = sum(len(part) for record in records.values() for part in record)
+    exact_bits = 8 * exact_bytes / sum(tensor.current.size for tensor in tensors.values())
+    bits = bits_per_parameter - min(exact_bits, _MAX_EXACT_FRACTION * bits_per_parameter)
+
+    with np.errstate(all="ignore"):
+        steps = {name: _choose_step(tensor, bits) for name, tensor in tensors.items()}
+    blocks = [(name, indices) for name in tensors for indices in tensors[name].list_blocks()]
+    ranges = map_ranges(partial(_round_blocks, tensors, steps), blocks, thread_count)
+    for name, step in steps.items():
+        if step:
+            records[name] = [bytes([RecordKind.ROUNDED]), STEP.pack(step)]
+        else:
+            records[name] = _encode_exact_record(model, output, layout.tensors[name])
+    for name, coded in (block for blocks_of_range in ranges for block in blocks_of_range):
+        records[name].append(coded)
+    parts = [part for name in layout.tensors for part in records[name]]
+    return Rounding(b"".join([PATCH_MAGIC, *parts]), {x: y for x, y in steps.items() if y})
+
+
+def add_rounding(
+    manifests: Sequence[bytes], members: Sequence[Member], steps: Mapping[str, float]
+) -> list[bytes]:
+    """Return each member's manifest with its own tensors' steps. One manifest may stand for all."""
+    results = []
+    for member, manifest in zip(members, cycle(manifests)):
+        fields = msgspec.json.decode(manifest, type=dict[str, msgspec.Raw])
+        own_steps = select_member_tensors(steps, member, members)
+        rounding = VersionRounding(ROUNDING_THRESHOLD, own_steps)
+        results.append(msgspec.json.encode({**fields, "rounding": rounding}))
+    return results
+
+
+def _encode_exact_record(model: Buffer, output: Buffer, entry: TensorEntry) -> list[Buffer]:
+    previous, values = (memoryview(buffer)[entry.start : entry.end] for buffer in (model, output))
+    if np.array_equal(np.frombuffer(previous, np.uint8), np.frombuffer(values, np.uint8)):
+        return [bytes([RecordKind.UNCHANGED])]
+    return [bytes([RecordKind.EXACT]), values]
+
+
+def _choose_step(tensor: _RoundedTensor, bits: float) -> float:
+    """Return the least step at which the levels have an entropy of `bits`, or 0 to keep it exact.
+
+    The largest change always gets a level, so a tensor of equal magnitudes cannot starve.
+    """
+    high = max(float(np.abs(tensor.compute_difference(x)).max()) for x in tensor.list_blocks())
+    work_dtype = DTYPES[get_sum_dtype(tensor.dtype)]
+    if not 0 < high < math.inf:
+        return 0.0
+    low = max(high * _MIN_RELATIVE_STEP, float(np.finfo(work_dtype).tiny))
+    high = min(max(high * _MAX_RELATIVE_STEP, low), float(np.finfo(work_dtype).max))
+    stride = max(1, tensor.current.size // _SAMPLE_SIZE)
+    while math.gcd(stride, tensor.current.size) > 1:  # Otherwise it would sample whole columns.
+        stride -= 1
+    sample = tensor.compute_difference(slice(None, None, stride)).astype(np.float64)
+    for _ in range(_STEP_SEARCH_COUNT):
+        step = math.sqrt(low) * math.sqrt(high)
+        if _measure_entropy(_compute_levels(sample, step)) > bits:
+            low = step
+        else:
+            high = step
+    return float(work_dtype.type(high))
+
+
+def _compute_levels(difference: Array, step: float) -> Array:
+    levels: Array = difference / difference.dtype.type(step)
+    levels += np.copysign(difference.dtype.type(1 - ROUNDING_THRESHOLD), levels)
+    return levels.astype(np.int32)  # It truncates toward zero.
+
+
+def _measure_entropy(levels: Array) -> float:
+    counts = np.bincount(levels - levels.min())
+    probabilities = counts[counts > 0] / levels.size
+    return float(-probabilities @ np.log2(probabilities))
+
+
+def _round_blocks(
+    tensors: Mapping[str, _RoundedTensor],
+    steps: Mapping[str, float],
+    blocks: Sequence[tuple[str, slice]],
+) -> list[tuple[str, bytes]]:
+    """Return the tensor's name and the coded levels for each block of a tensor with a step."""
+    coded_blocks = []
+    with np.errstate(all="ignore"):
+        for name, indices in blocks:
+            tensor, step = tensors[name], steps[name]
+            if step:
+                current = tensor.current[indices]
+                levels = _compute_levels(tensor.compute_difference(indices), step)
+                tensor.output[indices] = add_levels(current, levels, step, tensor.dtype)
+                coded_blocks.append((name, encode_levels(levels)))
+            residual = tensor.residual[indices]
+            residual -= tensor.compute_difference(indices)
+            if not np.isfinite(residual).all():  # The model has saturated at its dtype's range.
+                residual[~np.isfinite(residual)] = 0
+    return coded_blocks

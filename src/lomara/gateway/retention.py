@@ -1,0 +1,53 @@
+"""Which of a gateway's cached files are still needed. Times are Unix seconds."""
+
+from typing import NamedTuple
+
+from lomara.aggregator.tickets import Ticket
+from lomara.protocol.values import Blob
+
+_MAX_UNUSED_SECONDS = 86400.0
+
+
+class _JobBlobs(NamedTuple):
+    """What saves the downloads of a job's later leases."""
+
+    task_ids: tuple[str, ...]
+    version: int
+    blobs: list[Blob]
+    use_time: float
+
+
+class RetainedBlobs:
+    """Those of open leases, and up to limit_bytes of the most recently leased jobs' latest."""
+
+    def __init__(self, limit_bytes: int) -> None:
+        self._limit_bytes = limit_bytes
+        self._end_times: dict[str, float] = {}  # Until when a lease needs each model, by blob ID.
+        self._jobs: dict[str, _JobBlobs] = {}  # By name, the least recently used first.
+
+    def record_ticket(self, ticket: Ticket, end_time: float) -> None:
+        model_id = ticket.model.id
+        self._end_times[model_id] = max(end_time, self._end_times.get(model_id, 0.0))
+
+    def record_model(self, ticket: Ticket, now: float) -> None:
+        """Call once the ticket's model is cached. It replaces the job's earlier version."""
+        if ticket.patches is None:
+            return
+        held = self._jobs.get(ticket.job)
+        if held and held.task_ids == ticket.task_ids and held.version > ticket.base_version:
+            return
+        self._jobs.pop(ticket.job, None)
+        blobs = [ticket.model, *(patch.blob for patch in ticket.patches)]
+        self._jobs[ticket.job] = _JobBlobs(ticket.task_ids, ticket.base_version, blobs, now)
+
+    def list_ids(self, now: float) -> list[str]:
+        self._end_times = {key: value for key, value in self._end_times.items() if value > now}
+        blob_ids, free_bytes = list(self._end_times), self._limit_bytes
+        for name, job in reversed(list(self._jobs.items())):
+            size = sum(blob.size for blob in job.blobs)
+            if size > free_bytes or job.use_time < now - _MAX_UNUSED_SECONDS:
+                del self._jobs[name]
+            else:
+                free_bytes -= size
+                blob_ids += (blob.id for blob in job.blobs)
+        return blob_ids
