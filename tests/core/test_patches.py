@@ -134,6 +134,7 @@ def test_patch_size_follows_the_chains_that_boxes_download(scenario, patch_count
 
 @pytest.mark.parametrize(("reported", "expected"), [(None, 100), (7, 7), (10**9, 100)])
 def test_usage_counts_the_bytes_that_the_box_downloaded(scenario, reported, expected):
+    scenario.apply(commands.SetWallTime(1.8e9))
     release = Release(scenario.grant("a"), "uploaded", download_bytes=reported)
     scenario.report(link.BoxSent(release))
 

@@ -13,7 +13,7 @@ from lomara.aggregation import (
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.tasks import Member
 from lomara.protocol.tensors import allocate_buffer, describe_model, parse_layout, view_tensors
-from lomara.simulation.models import ModelCatalog, check_padding, compute_model_sketch
+from lomara.simulation.models import ModelCatalog, PaddingChecker, compute_model_sketch
 from lomara.simulation.models.data import FederatedDataset
 from lomara.simulation.models.families import FAMILIES
 from lomara.simulation.models.network import Network, initialize_head, initialize_trunk
@@ -59,7 +59,7 @@ def publish_round(model, terms, total_weight=None):
 
 def check_round_padding(previous, published, leases):
     weights = [term.factor for _, term in leases.values()]
-    return check_padding(previous, published, list(leases), weights, sum(weights))
+    return PaddingChecker().check_version(previous, published, list(leases), weights, sum(weights))
 
 
 def measure_sketch_error(previous, published, leases, task):

@@ -2,6 +2,7 @@
 
 import asyncio
 import bisect
+from collections import defaultdict
 from typing import NamedTuple
 
 from lomara.client import Client
@@ -11,7 +12,7 @@ from lomara.protocol.tensors import compute_digest
 from lomara.runtime.concurrency import call_in_thread, run_with_background
 from lomara.simulation.clock import WorkloadClock
 from lomara.simulation.models import ModelCatalog
-from lomara.simulation.models.checker import check_padding, compute_model_sketch
+from lomara.simulation.models.checker import PaddingChecker, compute_model_sketch
 from lomara.verification.history import Recorder, VersionPublished
 
 _OFFSET_SAMPLE_COUNT = 50
@@ -36,6 +37,7 @@ class VersionObserver:
         self._offsets: list[tuple[float, float]] = []  # (cluster time, workload time minus it)
         self._queues: dict[str, asyncio.Queue[_Observation]] = {}  # By task.
         self._models: dict[str, tuple[int, memoryview]] = {}  # The last pulled, with its number.
+        self._checkers: defaultdict[str, PaddingChecker] = defaultdict(PaddingChecker)  # By task.
         self._latest_numbers: dict[str, int] = {}  # Of the tasks that are not closed.
         self.qualities: dict[str, float] = {}  # Of each task's last pulled model.
 
@@ -125,9 +127,16 @@ class VersionObserver:
             line.total_weight = manifest.total_weight
             change = compute_model_sketch(model) - compute_model_sketch(previous_model)
             line.sketch = change.tolist()
-            line.mismatch = check_padding(
-                previous_model, model, line.leases, line.weights, line.total_weight
+            line.mismatch = self._checkers[task].check_version(
+                previous_model,
+                model,
+                line.leases,
+                line.weights,
+                line.total_weight,
+                manifest.rounding,
             )
+        else:  # A recovery also discards the server's residual.
+            self._checkers[task] = PaddingChecker()
         line.quality = self._evaluate(task, model)
         self.qualities[task] = line.quality
         return line

@@ -9,6 +9,7 @@ from functools import cache
 
 import numpy as np
 
+from lomara.protocol.api import VersionRounding
 from lomara.protocol.tensors import Array, Buffer, view_tensors
 from lomara.simulation.models.network import HEAD_TENSOR, TRUNK_TENSOR
 from lomara.simulation.models.padding import (
@@ -39,41 +40,78 @@ def compute_model_sketch(model: Buffer) -> Array:
     return compute_sketch(tensors[TRUNK_TENSOR], tensors[HEAD_TENSOR])
 
 
-def check_padding(
-    previous: Buffer,
-    published: Buffer,
-    leases: Sequence[str],
-    weights: Sequence[float],
-    total_weight: float,
-) -> str | None:
-    """Return how the published tensor types or padding differ from the recomputed ones, or None."""
-    before, after = view_tensors(previous), view_tensors(published)
-    if _describe_tensors(before) != _describe_tensors(after):
-        return f"the tensors are {_describe_tensors(after)}; expected {_describe_tensors(before)}"
-    if PADDING_TENSOR not in before:
+class PaddingChecker:
+    """Checks one task's consecutive versions. It repeats the rounding of a `quantized` task."""
+
+    def __init__(self) -> None:
+        # The server's exact padding is that of its last unrounded version, plus a periodic change.
+        self._origin: Array | None = None
+        self._change: Array | float = 0.0
+        self._tolerance = 0.0
+
+    def check_version(
+        self,
+        previous: Buffer,
+        published: Buffer,
+        leases: Sequence[str],
+        weights: Sequence[float],
+        total_weight: float,
+        rounding: VersionRounding | None = None,
+    ) -> str | None:
+        """Return how the tensor types or the padding differ from the recomputed ones, or None."""
+        before, after = view_tensors(previous), view_tensors(published)
+        if (types := _describe_tensors(after)) != (expected := _describe_tensors(before)):
+            return f"the tensors are {types}; expected {expected}"
+        if PADDING_TENSOR not in before:
+            return None
+        padding, factors = before[PADDING_TENSOR], np.divide(weights, total_weight)
+        if self._origin is None:
+            self._origin, self._change, self._tolerance = padding, 0.0, 0.0
+        period = sum_padding_periods(zip(leases, factors, strict=True), len(padding))
+        self._change = self._change + period
+        self._tolerance += compute_padding_tolerance(padding, factors)
+        if rounding is not None and PADDING_TENSOR not in rounding.steps:
+            rounding = None
+        mismatch = self._compare_padding(self._origin, padding, after[PADDING_TENSOR], rounding)
+        if rounding is None:
+            self._origin = None
+        return mismatch
+
+    def _compare_padding(
+        self, origin: Array, before: Array, after: Array, rounding: VersionRounding | None
+    ) -> str | None:
+        change = np.resize(self._change, min(len(before), _COMPARISON_LENGTH))
+        for start in range(0, len(before), _COMPARISON_LENGTH):
+            indices = slice(start, start + _COMPARISON_LENGTH)
+            actual = after[indices]
+            expected = origin[indices] + change[: len(actual)]
+            if rounding is not None:
+                expected = self._round_values(expected, before[indices], actual, rounding)
+            is_close = np.abs(actual - expected) <= self._tolerance
+            if not is_close.all():
+                index = int(is_close.argmin())
+                return (
+                    f"{PADDING_TENSOR}[{start + index}] is {actual[index]:.7g}; "
+                    f"expected {expected[index]:.7g}"
+                )
         return None
-    factors = np.divide(weights, total_weight)
-    return _compare_padding(before[PADDING_TENSOR], after[PADDING_TENSOR], leases, factors)
+
+    def _round_values(
+        self, exact: Array, before: Array, actual: Array, rounding: VersionRounding
+    ) -> Array:
+        """Within the tolerance of a threshold either level is right, so `actual` selects it."""
+        step = rounding.steps[PADDING_TENSOR]
+
+        def compute_levels(difference: Array) -> Array:
+            magnitudes = np.floor(np.abs(difference) / step + 1 - rounding.threshold)
+            levels: Array = np.copysign(magnitudes, difference)
+            return levels
+
+        difference, tolerance = exact - before, self._tolerance
+        low, high = compute_levels(difference - tolerance), compute_levels(difference + tolerance)
+        rounded: Array = before + step * np.rint((actual - before) / step).clip(low, high)
+        return rounded
 
 
 def _describe_tensors(tensors: dict[str, Array]) -> dict[str, str]:
     return {name: f"{array.dtype}{list(array.shape)}" for name, array in tensors.items()}
-
-
-def _compare_padding(
-    before: Array, after: Array, leases: Sequence[str], factors: Array
-) -> str | None:
-    period = sum_padding_periods(zip(leases, factors, strict=True), len(before))
-    tolerance = compute_padding_tolerance(before, factors)
-    delta = np.resize(period, min(len(before), _COMPARISON_LENGTH))
-    for start in range(0, len(before), _COMPARISON_LENGTH):
-        actual = after[start : start + _COMPARISON_LENGTH]
-        expected = before[start : start + _COMPARISON_LENGTH] + delta[: len(actual)]
-        is_close = np.abs(actual - expected) <= tolerance
-        if not is_close.all():
-            index = int(is_close.argmin())
-            return (
-                f"{PADDING_TENSOR}[{start + index}] is {actual[index]:.7g}; "
-                f"expected {expected[index]:.7g}"
-            )
-    return None
