@@ -7,8 +7,8 @@ from collections.abc import Awaitable, Callable, Collection
 from dataclasses import dataclass
 from functools import partial
 
-from lomara.agent.outages import OutageTimer
 from lomara.agent.download import ModelDownload
+from lomara.agent.outages import OutageTimer
 from lomara.agent.pacing import DeadlineUnreachableError, Link, Pacer
 from lomara.agent.redelivery import Redelivery
 from lomara.agent.work import (

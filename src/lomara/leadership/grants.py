@@ -9,8 +9,8 @@ from msgspec.structs import replace
 from lomara.core.blobs import get_blob
 from lomara.core.jobs.composition import combine_specs, list_scalars
 from lomara.core.jobs.members import list_buffer_tensors
-from lomara.core.leases.extensions import get_extension_limit
 from lomara.core.jobs.patches import list_lease_patches
+from lomara.core.leases.extensions import get_extension_limit
 from lomara.core.leases.lifecycle import get_lease_jobs
 from lomara.core.leases.slices import list_changed_slices
 from lomara.core.rounds.sealing import get_end_time
