@@ -10,7 +10,7 @@ from lomara.config import NodeSpec
 from lomara.consensus.cold_start import ColdStart
 from lomara.consensus.configuration import RaftMember
 from lomara.consensus.endpoints import get_peer_url
-from lomara.consensus.groups import get_required_report_count, list_safe_groups
+from lomara.consensus.groups import Group, get_required_report_count, list_safe_groups
 from lomara.consensus.peers import DiskReport, SupervisorStatus
 from lomara.consensus.wal import LogRank
 from lomara.runtime.backoff import Backoff
@@ -30,7 +30,7 @@ def create_nodes(names: Iterable[str]) -> list[NodeSpec]:
 
 def list_group_names(reports: dict[str, DiskReport], names: Iterable[str]) -> list[tuple[str, ...]]:
     groups = list_safe_groups(reports, create_nodes(names))
-    return [group.resumed_names + group.reset_names for group in groups]
+    return [group.names for group in groups]
 
 
 @pytest.mark.slow
@@ -101,9 +101,10 @@ def create_reports_during_growth() -> dict[str, DiskReport]:
     }
 
 
-@pytest.mark.xfail(strict=True, reason="a and the absent b may be a majority of the first voters")
 def test_four_of_five_restart_during_growth_with_a_disk_from_three_voters() -> None:
-    assert list_group_names(create_reports_during_growth(), "abcde")
+    """With its own log, a could elect the absent b, as a majority of the first three voters."""
+    groups = list_safe_groups(create_reports_during_growth(), create_nodes("abcde"))
+    assert groups == [Group(("c", "d"), copies=(("a", 1),), source_name="c")]
 
 
 def test_recovery_during_growth_resumes_the_highest_logs() -> None:

@@ -9,7 +9,7 @@ import pytest
 
 from lomara.config import NodeSpec, load_node_config
 from lomara.consensus.binary import find_etcd
-from lomara.consensus.history import History
+from lomara.consensus.history import History, write_history
 from lomara.consensus.member import LocalMember
 from lomara.deployment.initialize import ClusterDirectory, create_cluster
 
@@ -26,10 +26,7 @@ def member(directory: ClusterDirectory) -> LocalMember:
     return member
 
 
-@pytest.mark.parametrize("rename_count", range(5))
-def test_recovery_is_undone_after_a_crash_at_any_rename(
-    member: LocalMember, rename_count: int, monkeypatch: pytest.MonkeyPatch
-) -> None:
+def crash_after_renames(monkeypatch: pytest.MonkeyPatch, rename_count: int) -> None:
     rename, targets = Path.rename, []
 
     def rename_or_crash(path: Path, target: Path) -> Path:
@@ -39,6 +36,26 @@ def test_recovery_is_undone_after_a_crash_at_any_rename(
         return rename(path, target)
 
     monkeypatch.setattr(Path, "rename", rename_or_crash)
+
+
+@pytest.mark.parametrize("rename_count", range(4))
+def test_crash_at_any_rename_leaves_the_old_disk_or_the_whole_copy(
+    member: LocalMember, rename_count: int, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    directory = member.directory.with_suffix(".incomplete")
+    write_history(directory, History(2))
+    crash_after_renames(monkeypatch, rename_count)
+    with contextlib.suppress(InterruptedError):
+        member.install_copy(directory)
+    member.read_disk()
+    assert member.history == History(2 if rename_count else 1)
+
+
+@pytest.mark.parametrize("rename_count", range(5))
+def test_recovery_is_undone_after_a_crash_at_any_rename(
+    member: LocalMember, rename_count: int, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    crash_after_renames(monkeypatch, rename_count)
     with contextlib.suppress(InterruptedError):
         member.replace_data(History(2))
         member.read_disk()
@@ -61,7 +78,7 @@ def test_recovery_is_final_once_the_member_has_voted(member: LocalMember) -> Non
     member.finish_recovery()
     member.read_disk()
     assert member.history == History(2)
-    member.delete_data()
+    member.begin_rejoin()
     member.read_disk()
     assert member.history == History(0)
 

@@ -14,7 +14,7 @@ from lomara.consensus.configuration import RaftMember
 from lomara.consensus.endpoints import create_etcd_client, get_client_url, get_peer_url
 from lomara.consensus.keys import PREFIX
 from lomara.consensus.protobuf import encode_message
-from lomara.consensus.wal import LogRank, RecordType, append_record, read_log_summary
+from lomara.consensus.wal import LogRank, RecordType, append_record, read_log_summary, reassign_log
 from lomara.deployment.membership import connect_operator
 
 MARKER = b"the last batch"
@@ -52,6 +52,27 @@ def test_rank_is_that_of_the_last_entry(
     term = int(status["raftTerm"])
     assert read_log_summary(tmp_path).rank == LogRank()
     assert get_rank(tmp_path, content) == (term, int(status["raftIndex"]), term)
+
+
+def test_reassigned_log_differs_only_in_its_member_and_term(
+    segment: tuple[bytes, dict[str, str]], tmp_path: Path
+) -> None:
+    rank = get_rank(tmp_path, segment[0])
+    original = read_log_summary(tmp_path)
+    reassign_log(tmp_path, member_id=2**64 - 1, current_term=rank.term + 5)
+    expected = original._replace(
+        member_id=2**64 - 1, rank=rank._replace(current_term=rank.term + 5), write_time=0
+    )
+    assert read_log_summary(tmp_path)._replace(write_time=0) == expected
+
+
+def test_reassignment_gives_no_new_checksums_to_a_log_with_a_gap(
+    segment: tuple[bytes, dict[str, str]], tmp_path: Path
+) -> None:
+    get_rank(tmp_path, segment[0])
+    (tmp_path / "member/wal/1.wal").write_bytes(segment[0])
+    with pytest.raises(ValueError, match=r"the segment before 1\.wal is corrupt"):
+        reassign_log(tmp_path, member_id=2, current_term=9)
 
 
 def test_entries_after_a_corrupt_record_do_not_count(

@@ -72,8 +72,11 @@ def list_members(
     if as_json:
         print_json(statuses)
     else:
+        demoted_names = {status.demoted_name for status in statuses.values() if status}
         for name, status in statuses.items():
             text = f"{status.state}. {status.advice}" if status else "unreachable."
+            if status is None and name in demoted_names:
+                text += " It is demoted, so the others can restart without it."
             print(f"{name}: {text}".rstrip())
     if not all(status and status.state == "voter" for status in statuses.values()):
         raise typer.Exit(1)

@@ -14,6 +14,9 @@ def describe_start_failure(name: str, failure: str) -> str:
 
 
 def describe_missing_nodes(missing: Sequence[str], statuses: Mapping[str, SupervisorStatus]) -> str:
+    demoted_names = {status.demoted_name for status in statuses.values()}
+    if len(demoted_names) == 1:  # The disks agree that it holds no write that the others lack.
+        missing = [name for name in missing if name not in demoted_names] or missing
     names = ", ".join(missing)
     if all(status.may_bootstrap and status.has_seed for status in statuses.values()):
         return (

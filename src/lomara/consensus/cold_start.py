@@ -9,7 +9,7 @@ from collections.abc import Callable, Collection, Sequence
 from lomara.config import ClusterConfig, NodeSpec
 from lomara.consensus.groups import Group, list_safe_groups, select_history
 from lomara.consensus.history import History
-from lomara.consensus.peers import DiskReport, Prepare, Release, Start, SupervisorClient
+from lomara.consensus.peers import CopyLog, DiskReport, Prepare, Release, Start, SupervisorClient
 from lomara.consensus.wal import LogRank
 from lomara.protocol.errors import LomaraError
 from lomara.runtime.backoff import Backoff
@@ -63,7 +63,7 @@ class ColdStart:
             timeout = FORCED_START_SECONDS if is_forced else PREPARE_SECONDS + start_timeout.seconds
             has_all_answers = await self._prepare_nodes(timeout, is_forced)
             groups = list_safe_groups(self.reports, self._nodes, is_forced=is_forced)
-            group = next((group for group in groups if group.names not in failed_groups), None)
+            group = next((x for x in groups if frozenset(x.names) not in failed_groups), None)
             if group is None:
                 if not has_all_answers:
                     start_timeout.advance()
@@ -79,7 +79,7 @@ class ColdStart:
                 raise LomaraError("unavailable", f"one of {sorted(group.names)} refused to start")
             if await self._wait_for_voter(group.names, start_timeout):
                 return True
-            failed_groups.add(group.names)
+            failed_groups.add(frozenset(group.names))
 
     async def _force_sole_voter(
         self, allocate_number: AllocateNumber, cluster: ClusterConfig | None
@@ -106,8 +106,7 @@ class ColdStart:
                 sorted(self.reports),
             )
         new_history = History(allocate_number(history.last_number), history.generation + 1)
-        request = Start(self._attempt_id, as_sole_voter=True, history=new_history)
-        request.cluster = cluster
+        request = Start(self._attempt_id, new_history, as_sole_voter=True, cluster=cluster)
         await self._supervisors.start([self._reachable_nodes[name]], request, FORCED_START_SECONDS)
         timeout = Backoff(FORCED_START_SECONDS, FORCED_START_SECONDS)
         if not await self._wait_for_voter([name], timeout):
@@ -145,14 +144,29 @@ class ColdStart:
         await self._supervisors.release(self._reachable_nodes.values(), Release(self._attempt_id))
 
     async def _start_group(self, group: Group, history: History, timeout: float) -> bool:
+        if group.copies and not await self._copy_logs(group, history, timeout):
+            return False
         # Members that bootstrap simultaneously wait a second for each other's answer.
-        for name in group.resumed_names + group.reset_names:
-            configuration = group.configuration if name in group.reset_names else ()
-            request = Start(self._attempt_id, history=history, reset_configuration=configuration)
-            request.etcd_cluster_id = self.reports[group.resumed_names[0]].etcd_cluster_id
+        for name in group.names:
+            request = Start(self._attempt_id, history)
             if not await self._supervisors.start([self._reachable_nodes[name]], request, timeout):
                 return False
         return True
+
+    async def _copy_logs(self, group: Group, history: History, timeout: float) -> bool:
+        """Return whether every copy succeeded. Their source must not start before."""
+        source = self._reachable_nodes[group.source_name]
+        rank = self.reports[group.source_name].rank
+        current_term = max(max(x.term, x.current_term) for x in self._get_ranks(history).values())
+        copies = [
+            self._supervisors.copy_log(
+                self._reachable_nodes[name],
+                CopyLog(self._attempt_id, source, rank, member_id, current_term, history),
+                timeout,
+            )
+            for name, member_id in group.copies
+        ]
+        return all(await asyncio.gather(*copies))
 
     async def _wait_for_voter(self, names: Collection[str], timeout: Backoff) -> bool:
         nodes = [self._reachable_nodes[name] for name in names]

@@ -19,6 +19,18 @@ class RaftMember(Struct, frozen=True):
 Configuration = tuple[RaftMember, ...]
 
 
+def find_demoted_member(configuration: Configuration, node_count: int) -> RaftMember | None:
+    """Return the learner, if the voters are even in number and their quorum is f+1 of node_count.
+
+    A learner is added only once its node's former member can acknowledge nothing more, so these
+    voters alone commit all that follows. See journal/demotion.md.
+    """
+    learners = [member for member in configuration if member.is_learner]
+    voter_count = len(configuration) - len(learners)
+    has_full_quorum = voter_count % 2 == 0 and voter_count // 2 + 1 >= (node_count + 1) // 2
+    return learners[0] if learners and has_full_quorum else None
+
+
 class ChangeType(IntEnum):
     ADD_VOTER = 0
     REMOVE = 1

@@ -4,6 +4,7 @@ Started together, an old member and a lagging one can elect a leader that lacks 
 The first committed entry that a log lacks was committed by a majority of the voters that this log
 names. So a member may lead if too few of those voters can ever have held more than it does.
 The voters come from the logs, because the node list differs from them during every change.
+A member whose own disk is lost, or too old to vote with, first receives a copy of the highest log.
 """
 
 import itertools
@@ -11,7 +12,7 @@ from collections.abc import Collection, Mapping, Sequence
 from typing import NamedTuple
 
 from lomara.config import NodeSpec
-from lomara.consensus.configuration import Configuration, RaftMember
+from lomara.consensus.configuration import RaftMember, find_demoted_member
 from lomara.consensus.endpoints import get_peer_url
 from lomara.consensus.history import History
 from lomara.consensus.peers import DiskReport
@@ -20,13 +21,13 @@ from lomara.consensus.wal import LogRank
 
 class Group(NamedTuple):
     resumed_names: tuple[str, ...]  # These start from their disks. The highest log comes first.
-    # These have lost their member's disk. They start empty, with their IDs in `configuration`.
-    reset_names: tuple[str, ...] = ()
-    configuration: Configuration = ()
+    # These first replace their disks with a copy of source_name's. Each is (name, member ID).
+    copies: tuple[tuple[str, int], ...] = ()
+    source_name: str = ""
 
     @property
-    def names(self) -> frozenset[str]:
-        return frozenset(self.resumed_names + self.reset_names)
+    def names(self) -> tuple[str, ...]:
+        return self.resumed_names + tuple(name for name, _ in self.copies)
 
 
 def get_required_report_count(node_count: int) -> int:
@@ -42,7 +43,7 @@ def get_minimum_report_count(node_count: int) -> int:
 
 def select_history(reports: Collection[DiskReport]) -> History:
     """Return the history that the latest restore or recovery chose."""
-    histories = [History(r.history_id or 0, r.generation, r.recovery_number) for r in reports]
+    histories = [History(r.history_id, r.generation, r.recovery_number) for r in reports]
     return max(histories, key=lambda history: (history.last_number, history.generation))
 
 
@@ -78,6 +79,7 @@ class _Voter(NamedTuple):
     name: str  # Empty if its machine was removed or replaced.
     has_disk: bool  # The node has reported this member's disk.
     is_lost: bool  # The member had a disk, which is known to be gone.
+    member_id: int = 0
 
 
 class _Disks:
@@ -110,10 +112,15 @@ class _Disks:
             return [Group(tuple(self._disks))] if is_new and is_complete else []
         groups: dict[frozenset[str], Group] = {}
         for leader in self._sort_by_rank(self._voter_lists):
-            for group in self._list_majorities(leader):
+            for group in self._list_resumed_groups(leader):
                 if self._is_safe(leader, group) or self._is_best_available(group):
-                    groups.setdefault(group.names, group)
-        return sorted(groups.values(), key=lambda group: len(group.reset_names))
+                    groups.setdefault(frozenset(group.names), group)
+        for group in self._list_copy_groups():
+            groups.setdefault(frozenset(group.names), group)
+        return sorted(groups.values(), key=lambda group: len(group.copies))
+
+    def _get_highest_name(self) -> str:
+        return self._sort_by_rank(self._voter_lists)[0]
 
     def _get_rank(self, name: str) -> LogRank:
         return self._disks[name].rank if name in self._disks else LogRank()
@@ -137,10 +144,10 @@ class _Disks:
 
         def create_voter(member: RaftMember) -> _Voter:
             name = names_by_id.get(member.id) or names_by_url.get(member.peer_url, "")
-            has_disk = name in self._disks and self._disks[name].member_id in (member.id, None)
+            has_disk = name in self._disks and self._disks[name].member_id == member.id
             is_expected = member.id in remaining_ids and not member.is_placeholder
             is_lost = is_expected and not has_disk and name not in self._absent_names
-            return _Voter(name, has_disk, is_lost)
+            return _Voter(name, has_disk, is_lost, member.id)
 
         return [
             [create_voter(member) for member in configuration if not member.is_learner]
@@ -151,62 +158,130 @@ class _Disks:
         voters = self._voter_lists.get(name, [[]])[0]
         return any(voter.name == name and voter.has_disk for voter in voters)
 
-    def _list_majorities(self, leader: str) -> list[Group]:
-        """Return the smallest groups in which `leader` can win and then commit its whole log."""
+    def _list_majorities(
+        self, source: str, names: Collection[str], first_names: tuple[str, ...] = ()
+    ) -> list[tuple[str, ...]]:
+        """Add the fewest `names` to first_names that can elect source's log and commit it all."""
+        others = self._sort_by_rank(set(names).difference(first_names))
+        for size in range(len(others) + 1):
+            candidates = [first_names + added for added in itertools.combinations(others, size)]
+            if majorities := [x for x in candidates if self._is_majority(x, source)]:
+                return majorities
+        return []
+
+    def _is_majority(self, names: Collection[str], source: str) -> bool:
+        return all(
+            sum(voter.name in names for voter in voters) > len(voters) // 2
+            for voters in self._voter_lists[source]
+        )
+
+    def _list_disk_names(self, source: str) -> set[str]:
+        """Return the voters in source's log whose own disks were reported."""
+        return {x.name for voters in self._voter_lists[source] for x in voters if x.has_disk}
+
+    def _list_resumed_groups(self, leader: str) -> list[Group]:
+        """Return the smallest groups in which `leader` can win, without copying a log."""
         if not self._can_campaign(leader):
             return []
-        voter_lists = self._voter_lists[leader]
-        configurations = self._disks[leader].configurations
-        resumable = {voter.name for voters in voter_lists for voter in voters if voter.has_disk}
-        names = set(resumable)
-        if configurations:
-            names |= self._reports.keys() & {voter.name for voter in voter_lists[0]}
-        names = {name for name in names if not self._is_ahead(name, leader)}
+        resumable = self._list_disk_names(leader)
+        names = {name for name in resumable if not self._is_ahead(name, leader)}
         names |= resumable.difference(self._list_candidates())  # Its promotion is uncommitted.
-        groups: list[Group] = []
-        for size in range(len(names)):
-            for others in itertools.combinations(self._sort_by_rank(names - {leader}), size):
-                members = (leader, *others)
-                if all(
-                    sum(voter.name in members for voter in voters) > len(voters) // 2
-                    for voters in voter_lists
-                ):
-                    resumed = tuple(name for name in members if name in resumable)
-                    reset = tuple(name for name in members if name not in resumable)
-                    groups.append(Group(resumed, reset, configurations[0] if reset else ()))
-            if groups:
-                break
+        return list(map(Group, self._list_majorities(leader, names, (leader,))))
+
+    def _list_copy_groups(self) -> list[Group]:
+        """Return the groups whose members all start with the highest log, if that is complete.
+
+        None of them votes for an absent member whose log is lower.
+        """
+        source = self._get_highest_name()
+        if (
+            not self._disks[source].configurations
+            or not self._has_enough_reports(source, [source])
+            or self._may_lack_write(source, source, missing_vote_count=0)
+        ):
+            return []
+        member_ids: dict[str, int] = {}
+        for voter in itertools.chain(*self._voter_lists[source]):
+            if voter.name in self._reports and (voter.has_disk or voter.name not in member_ids):
+                member_ids[voter.name] = voter.member_id
+        current_names = {x for x in self._list_disk_names(source) if not self._is_ahead(source, x)}
+        groups = []
+        for names in self._list_majorities(source, member_ids):
+            resumed_names = tuple(name for name in names if name in current_names)
+            copies = tuple((name, member_ids[name]) for name in names if name not in current_names)
+            if copies:
+                groups.append(Group(resumed_names, copies, source))
         return groups
 
     def _count_missing_votes(self, candidate: str, voters: Sequence[_Voter], group: Group) -> int:
         """Return how many votes from outside the group a log like candidate's needs to win."""
         supporters = [name for name in group.resumed_names if not self._is_ahead(name, candidate)]
-        vote_count = sum(
-            voter.name in group.reset_names or (voter.has_disk and voter.name in supporters)
-            for voter in voters
-        )
+        vote_count = sum(voter.has_disk and voter.name in supporters for voter in voters)
         return max(0, len(voters) // 2 + 1 - vote_count)
 
     def _count_absent_voters(self, voters: Sequence[_Voter]) -> int:
         return sum(voter.name in self._absent_names for voter in voters)
 
-    def _is_safe(self, leader: str, group: Group) -> bool:
-        # A log cannot name a later history, or a second voter that joined a sole one.
+    def _find_demoted_id(self, name: str) -> int | None:
+        """Return the ID of the demoted member at the end of the node's log."""
+        if name not in self._disks or not self._disks[name].configurations:
+            return None
+        member = find_demoted_member(self._disks[name].configurations[-1], len(self._nodes))
+        return member.id if member else None
+
+    def _may_omit_holder(self, name: str) -> bool:
+        """Whether the voter that the node's log removed last may hold the entries that follow.
+
+        etcd's leader counts that voter until it applies the removal, which a later learner proves.
+        """
+        if name not in self._voter_lists or self._find_demoted_id(name):
+            return False
+        voter_count = len(self._voter_lists[name][-1])
+        return voter_count % 2 == 0 and voter_count < len(self._nodes)
+
+    def _can_omit_demoted_node(self, resumed_names: Collection[str]) -> bool:
+        """Whether the highest log ends with a demotion, and the reports prove that it still holds.
+
+        Of a quorum of its voters, two would have the next entry, and at most one disk is damaged.
+        """
+        highest_name = self._get_highest_name()
+        demoted_id = self._find_demoted_id(highest_name)
+        # A member whose log precedes the demotion could vote for the demoted node.
+        if not demoted_id or any(self._find_demoted_id(x) != demoted_id for x in resumed_names):
+            return False
+        voters = self._voter_lists[highest_name][-1]
+        # A rejoin discards a disk that is not damaged, possibly long after the demotion has ended.
+        report_count = sum(
+            voter.has_disk or not self._reports[voter.name].is_rejoining
+            for voter in voters
+            if voter.name in self._reports
+        )
+        return report_count > len(voters) // 2
+
+    def _has_enough_reports(self, leader: str, resumed_names: Collection[str]) -> bool:
         node_count, voter_count = len(self._nodes), len(self._voter_lists[leader][-1])
+        if self._can_omit_demoted_node(resumed_names):
+            return True
+        # A log cannot name a later history, or a second voter that joined a sole one.
         if voter_count == 1:
             required_count = node_count
-        elif voter_count < node_count:
+        elif voter_count < node_count and not self._may_omit_holder(leader):
             required_count = get_minimum_report_count(node_count)
         else:
             required_count = get_required_report_count(node_count)
-        if len(self._reports) < required_count:
+        return len(self._reports) >= required_count
+
+    def _is_safe(self, leader: str, group: Group) -> bool:
+        if not self._has_enough_reports(leader, group.names):
             return False
         # If the group reused the term of a stopped log, that log could outrank the new writes.
         last_term = max(report.rank.term for report in self._disks.values())
-        ranks = [self._get_rank(name) for name in group.resumed_names]
+        ranks = [self._get_rank(name) for name in group.names]
         if all(max(rank.term, rank.current_term) < last_term for rank in ranks):
             return False
         for name in group.names:
+            if self._may_omit_holder(name) and self._is_ahead(self._get_highest_name(), name):
+                return False
             if self._can_campaign(name) and self._may_lose_write(name, name, group):
                 return False
             # An absent member can campaign too, with a log between this one and a higher one.
@@ -217,22 +292,28 @@ class _Disks:
 
     def _may_lose_write(self, candidate: str, source: str, group: Group) -> bool:
         """Whether a log like candidate's can win among source's voters, yet lack a write."""
-        voter_lists = self._voter_lists[source]
-        missing_count = self._count_missing_votes(candidate, voter_lists[0], group)
+        voters = self._voter_lists[source][0]
+        missing_count = self._count_missing_votes(candidate, voters, group)
         missing_count = max(missing_count, int(source != candidate))
         # A member that did not report may be running, and may vote.
-        if missing_count > self._count_absent_voters(voter_lists[0]):
+        if missing_count > self._count_absent_voters(voters):
             return False
-        # A majority of the latest voters holds each write, whichever voters committed it.
-        latest_lists = self._voter_lists[self._sort_by_rank(self._voter_lists)[0]]
-        latest_names = {voter.name for voters in latest_lists for voter in voters if voter.has_disk}
-        ahead_count = sum(self._is_ahead(name, candidate) for name in latest_names)
-        for voters in voter_lists:
-            holder_count = ahead_count + max(0, self._count_absent_voters(voters) - missing_count)
+        return self._may_lack_write(candidate, source, missing_count)
+
+    def _may_lack_write(self, candidate: str, source: str, missing_vote_count: int) -> bool:
+        """Whether a majority of source's voters can ever have held more than candidate does.
+
+        missing_vote_count of the absent voters hold no more, since they vote for that log.
+        """
+        # A node that has rejoined since source's log ended holds its writes under a new ID.
+        names = self._list_disk_names(self._get_highest_name()) | self._list_disk_names(source)
+        ahead_count = sum(self._is_ahead(name, candidate) for name in names)
+        for voters in self._voter_lists[source]:
+            absent_count = max(0, self._count_absent_voters(voters) - missing_vote_count)
             lost_count = sum(v.is_lost and not self._is_ahead(v.name, candidate) for v in voters)
             # Unless a disk is known to be lost, any one may have been rolled back.
             damaged_count = max(1, lost_count) if len(voters) > 1 else 0
-            if holder_count + damaged_count > len(voters) // 2:
+            if ahead_count + absent_count + damaged_count > len(voters) // 2:
                 return True
         return False
 
@@ -241,12 +322,12 @@ class _Disks:
 
     def _is_best_available(self, group: Group) -> bool:
         """Whether a majority of the disks survives, and only the highest voter's log can win."""
-        if not self._is_forced or group.reset_names or len(self._disks) <= len(self._nodes) // 2:
+        if not self._is_forced or len(self._disks) <= len(self._nodes) // 2:
             return False
         candidates = self._list_candidates()
         return not any(
             self._is_ahead(other, name)
-            for name in group.names.intersection(candidates)
+            for name in set(group.names).intersection(candidates)
             if self._count_missing_votes(name, self._voter_lists[name][0], group) == 0
             for other in candidates
         )

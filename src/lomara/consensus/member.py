@@ -3,18 +3,16 @@
 import asyncio
 import contextlib
 import fcntl
-import itertools
 import logging
 import os
 import shutil
 import socket
 import subprocess
-from collections.abc import AsyncIterator, Callable, Mapping, Sequence
+from collections.abc import AsyncIterator, Mapping
 from pathlib import Path
 from urllib.parse import urlsplit
 
 import aiohttp
-import msgspec
 
 from lomara.config import (
     BOOTSTRAP_FILE_NAME,
@@ -23,7 +21,7 @@ from lomara.config import (
     NodeConfig,
 )
 from lomara.consensus.binary import EtcdBinary
-from lomara.consensus.configuration import Configuration
+from lomara.consensus.client import EtcdClient
 from lomara.consensus.connections import ConnectionPool
 from lomara.consensus.endpoints import get_advertised_client_url, get_client_url, get_peer_url
 from lomara.consensus.history import ETCD_DIRECTORY_NAME, History, read_history, write_history
@@ -45,6 +43,7 @@ PRIVATE_PEER_PORT = 5
 # Marks the result of a forced recovery until its member has voted.
 _UNFINISHED_RECOVERY_FILE_NAME = "unfinished-recovery"
 PEER_REQUEST_SECONDS = 1.0
+QUORUM_CHECK_SECONDS = 1.0
 RESOLUTION_TIMEOUT_SECONDS = 1.0
 # After each message, the Go runtime's monitor thread polls every 20 microseconds, which takes a
 # quarter of a member's CPU time. The slack stretches those sleeps. It is 5% of a Raft heartbeat.
@@ -88,11 +87,15 @@ class LocalMember:
     def __init__(self, node_config: NodeConfig, binary: EtcdBinary) -> None:
         self._node_config = node_config
         self.binary = binary
+        self.lock = asyncio.Lock()  # Held to start or stop etcd or to change its disk.
+        self.is_voter = False  # It passed the supervisor's last check_quorum.
         self.revocation_list = RevocationList(node_config)
         self.directory = node_config.data_directory / ETCD_DIRECTORY_NAME
         self._bootstrap_path = node_config.data_directory / BOOTSTRAP_FILE_NAME
+        self._rejoin_path = self.directory.with_suffix(".rejoining")
         self.seed_path = node_config.data_directory / SEED_FILE_NAME
         self.recovered_directory = self.directory.with_suffix(".recovered")
+        self._copied_directory = self.directory.with_suffix(".copied")
         self._previous_directory = self.directory.with_suffix(".before-recovery")
         self.history = self._stored_history = History()  # They differ until finish_recovery.
         self._cached_log: tuple[object, LogSummary] | None = None
@@ -118,6 +121,9 @@ class LocalMember:
     @property
     def has_seed(self) -> bool:
         return os.path.exists(self.seed_path)
+
+    async def check_quorum(self, client: EtcdClient) -> bool:
+        return self.is_running and await client.check_quorum(self.client_url, QUORUM_CHECK_SECONDS)
 
     def collect_exit(self) -> None:
         """Update `failure` if etcd has exited by itself. A removed member exits with status 0."""
@@ -150,7 +156,12 @@ class LocalMember:
         """Also update `history`. Raises OSError or ValueError if the disk is unreadable."""
         assert not self.is_running
         self.undo_unfinished_recovery()
+        self._finish_copy()
         self.history = self._stored_history = read_history(self.directory)
+        return self.read_log()
+
+    def read_log(self) -> LogSummary:
+        """Unlike read_disk, change nothing, so etcd may run. Raises OSError or ValueError."""
         # With the cache, a disk that is slower than every timeout is in time for a later attempt.
         stats = [path.stat() for path in list_segments(self.directory)]
         cache_key = [(stat.st_ino, stat.st_size, stat.st_ctime_ns) for stat in stats]
@@ -162,9 +173,38 @@ class LocalMember:
         write_history(self.directory, history)
         self.history = self._stored_history = history
 
-    def delete_data(self) -> None:
-        """Leave an empty disk. The rename ensures that a crash leaves no partial log."""
+    @property
+    def is_rejoining(self) -> bool:
+        return self._rejoin_path.exists()
+
+    def begin_rejoin(self) -> None:
+        """Delete the data, and mark the disk, so that no cold start takes it for a damaged one."""
         assert not self.is_running
+        self._rejoin_path.touch()  # An empty file needs no block of a full disk.
+        sync_directory(self._rejoin_path.parent)
+        shutil.rmtree(self._copied_directory, ignore_errors=True)
+        self._delete_directory()
+
+    def end_rejoin(self) -> None:
+        with contextlib.suppress(OSError):  # It is absent, or the next call tries again.
+            self._rejoin_path.unlink()
+
+    def install_copy(self, directory: Path) -> None:
+        """Replace the data with the synced `directory`. read_disk finishes this after a crash."""
+        assert not self.is_running
+        directory.rename(self._copied_directory)
+        sync_directory(self.directory.parent)
+        self._finish_copy()
+        self.history = self._stored_history = read_history(self.directory)
+
+    def _finish_copy(self) -> None:
+        if self._copied_directory.exists():
+            self._delete_directory()
+            self._copied_directory.rename(self.directory)
+            sync_directory(self.directory.parent)
+
+    def _delete_directory(self) -> None:
+        """The rename ensures that a crash leaves no partial log."""
         self.end_bootstrap()
         deleted_directory = self.directory.with_suffix(".deleted")
         shutil.rmtree(deleted_directory, ignore_errors=True)
@@ -212,37 +252,17 @@ class LocalMember:
         self._start(peer_urls, initial_cluster_state="new" if self.may_bootstrap else "existing")
 
     async def start_as_learner(self, listing: MemberList) -> None:
-        peer_urls = {member.id: member.peer_urls[0] for member in listing.members}
-        await self._join_cluster(peer_urls, listing.header.cluster_id)
-
-    async def start_empty(
-        self, configuration: Configuration, cluster_id: int, timeout: float
-    ) -> None:
-        """Take over this node's member ID, once a peer has replayed its log to `configuration`."""
-        peer_urls = {member.id: member.peer_url for member in configuration}
-        own_url = get_peer_url(self._node_config.spec)
-        other_urls = [url for url in peer_urls.values() if url != own_url]
-
-        def is_expected(content: bytes) -> bool:
-            return {member["id"] for member in msgspec.json.decode(content) or ()} == set(peer_urls)
-
-        if await self._poll_peers(other_urls, "members", is_expected, timeout):
-            await self._join_cluster(peer_urls, cluster_id)
-
-    async def _join_cluster(self, peer_urls: Mapping[int, str], cluster_id: int) -> None:
-        """Start on an empty disk. peer_urls is by member ID, and a cluster_id of 0 is unknown.
+        """Start on an empty disk, among the members in `listing`.
 
         etcd finds its IDs by resolving the peer URLs, also a lost member's. It fails on that name,
         or from 3.4.22 on retries it for 30 s. Given a log that has the IDs, it skips that, and
         answers the leader at the URL in the leader's requests.
         """
+        peer_urls = {member.id: member.peer_urls[0] for member in listing.members}
+        cluster_id = listing.header.cluster_id
         own_url = get_peer_url(self._node_config.spec)
         own_id = next((key for key, url in peer_urls.items() if url == own_url), None)
-        if (
-            own_id
-            and cluster_id
-            and not all(await asyncio.gather(*map(_is_resolvable, peer_urls.values())))
-        ):
+        if own_id and not all(await asyncio.gather(*map(_is_resolvable, peer_urls.values()))):
             await asyncio.to_thread(create_empty_log, self.directory, own_id, cluster_id)
         urls_by_name = {f"id-{key}": url for key, url in peer_urls.items() if key != own_id}
         urls_by_name[self._node_config.name] = own_url
@@ -266,24 +286,17 @@ class LocalMember:
     async def wait_until_serving(self, timeout: float) -> None:
         """Wait until etcd answers its peers, or for timeout seconds."""
         url = f"https://{self._node_config.get_local_address(ETCD_PEER_PORT)}"
-        await self._poll_peers([url], "version", bool, timeout)
-
-    async def _poll_peers(
-        self, urls: Sequence[str], path: str, is_expected: Callable[[bytes], bool], timeout: float
-    ) -> bool:
-        """Return whether one of urls gives the expected answer within timeout seconds."""
         connections = ConnectionPool(self._node_config.credentials.create_client_context())
         with contextlib.suppress(TimeoutError):
             async with contextlib.aclosing(connections), asyncio.timeout(timeout):
-                for url in itertools.cycle(urls):
+                while True:
                     with contextlib.suppress(aiohttp.ClientError, OSError):
-                        status, content = await connections.send_request(
-                            url, path, None, PEER_REQUEST_SECONDS
+                        status, _ = await connections.send_request(
+                            url, "version", None, PEER_REQUEST_SECONDS
                         )
-                        if status == 200 and is_expected(content):
-                            return True
+                        if status == 200:
+                            return
                     await asyncio.sleep(0.02)
-        return False
 
     async def stop(self, timeout: float = 0) -> None:
         """Within timeout seconds etcd can hand over its leadership; then it is killed."""

@@ -21,6 +21,7 @@ from lomara.consensus.messages import (
     EtcdMember,
     KeyValue,
     MemberList,
+    MemberStatus,
     Operation,
     TransactionResult,
     compare_unchanged,
@@ -36,6 +37,7 @@ class MembershipLock(msgspec.Struct):
     node: str
     retired_ids: list[int]  # The members that the change removes.
     is_cancelled: bool = False
+    is_demotion: bool = False  # The others took the lock for `node`, because it was absent.
 
 
 @dataclass(frozen=True)
@@ -71,6 +73,47 @@ class Membership:
         )
         return None if is_retired and is_settled else lock.node
 
+    def get_demoted_name(self) -> str | None:
+        """Return the coordinator whose demotion has begun, unless it has returned since."""
+        lock = decode_lock(self.stored_lock)
+        return self.get_lock_holder() if lock.is_demotion and not lock.is_cancelled else None
+
+    def list_joining_coordinators(self) -> list[str]:
+        """Return those that are neither voters, which may be down, nor demoted."""
+        voters = [item for item in self.members if not item.is_learner]
+        return [
+            node.name
+            for node in self.cluster.coordinators
+            if node.name != self.get_demoted_name()
+            and not any(_is_member_of(item, node) for item in voters)
+        ]
+
+    def can_demote(self, node: NodeSpec) -> bool:
+        """Whether the quorum without `node` is f+1, and no other change is in progress."""
+        node_count, own_ids = len(self.cluster.coordinators), self._list_member_ids(node)
+        other_count = sum(not (m.is_learner or m.id in own_ids) for m in self.members)
+        is_free = self.get_lock_holder() in (None, node.name)
+        return is_free and node_count % 2 == 1 and other_count == node_count - 1
+
+    def has_voter(self, node: NodeSpec) -> bool:
+        own_ids = self._list_member_ids(node)
+        return any(item.id in own_ids and not item.is_learner for item in self.members)
+
+    async def begin_demotion(self, node: NodeSpec) -> None:
+        """Take the lock for the absent `node` and remove its member, as its own rejoin would."""
+        lock = MembershipLock(node.name, self._list_member_ids(node), is_demotion=True)
+        await self._retire_members(lock)
+
+    async def finish_demotion(self, node: NodeSpec, leader_term: int) -> None:
+        """Add a learner that never starts, by which a cold start recognizes the demotion.
+
+        `endpoint` must have led in leader_term before it listed `members` without node's voter.
+        A write in that term then shows that neither it nor a later leader counts that voter.
+        """
+        if (await self.commit([NO_OPERATION])).header.raft_term != leader_term:
+            raise LomaraError("unavailable", f"etcd's Raft term {leader_term} has ended")
+        await self.add_learner(node)
+
     async def cancel_change(self) -> None:
         """Free the lock by leaving its holder as an ordinary voter that is down.
 
@@ -78,9 +121,9 @@ class Membership:
         `promote` finds no member. A placeholder, a voter that has not started, takes its peer URL,
         so a delayed `add` fails too. It also keeps the next removal from shrinking the quorum.
         """
-        holder = decode_lock(self.stored_lock).node
-        await self._retire_members(MembershipLock(holder, [], is_cancelled=True))
-        node = self._find_coordinator(holder)
+        lock = decode_lock(self.stored_lock)
+        await self._retire_members(msgspec.structs.replace(lock, retired_ids=[], is_cancelled=True))
+        node = self._find_coordinator(lock.node)
         # With an odd count, as when the holder is new, a placeholder would enlarge the quorum.
         if node and (await self._call_member_method("list", {})).voter_count % 2 == 0:
             await self._call_member_method("add", {"peerURLs": [get_peer_url(node)]})
@@ -89,6 +132,10 @@ class Membership:
         """Take the lock for node, commit `operations` with it, and remove the node's member."""
         holder = self.get_lock_holder()
         if holder not in (None, node.name):
+            if decode_lock(self.stored_lock).is_demotion:
+                # Only one coordinator at a time may lack a voter, or the quorum would shrink.
+                await self.cancel_change()
+                raise LomaraError("unavailable", f"the demotion of {holder} had to end first")
             raise LomaraError(
                 "conflict",
                 f"{node.name} waits for the membership change of {holder}. Start {holder}, or "
@@ -128,7 +175,7 @@ class Membership:
         """Raises EtcdError until the learner has caught up."""
         await self._call_member_method("promote", {"ID": learner.id})
 
-    async def commit(self, operations: Sequence[Operation]) -> None:
+    async def commit(self, operations: Sequence[Operation]) -> TransactionResult:
         """Run operations if neither the lock nor the node list has changed since the read."""
         request = {
             "compare": [
@@ -140,6 +187,7 @@ class Membership:
         result = await self.client.run_transaction(self.endpoint, request, TIMEOUT_SECONDS)
         if not result.succeeded:
             raise LomaraError("unavailable", "another membership change committed first")
+        return result
 
     def _find_coordinator(self, name: str) -> NodeSpec | None:
         return next((node for node in self.cluster.coordinators if node.name == name), None)
@@ -194,6 +242,12 @@ async def read_membership(
         stored_cluster,
         has_checksums=head is None or has_valid_checksum(head),
     )
+
+
+async def read_leader_term(client: EtcdClient, endpoint: str) -> int | None:
+    """Return the Raft term of the member at `endpoint` if it is etcd's leader. Raises EtcdError."""
+    status = await client.call(endpoint, "maintenance/status", {}, MemberStatus, TIMEOUT_SECONDS)
+    return status.header.raft_term if status.leader == status.header.member_id else None
 
 
 def decode_cluster(stored_cluster: KeyValue | None) -> ClusterConfig | None:

@@ -67,6 +67,8 @@ class Versions(Struct):
 
 
 class MemberStatus(Struct, rename="camel"):
+    header: ResponseHeader = field(default_factory=ResponseHeader)
+    leader: int = 0  # A member ID.
     db_size: int = 0
     db_size_in_use: int = 0
 

@@ -48,14 +48,16 @@ class SupervisorStatus(Struct):
     advice: str = ""  # What only an operator can resolve, with the command.
     failure: str = ""  # Why etcd last exited with an error, until it runs again.
     has_log: bool = True
-    # The member has never been part of a quorum. None: its release has no revoked_node_serials.
-    may_bootstrap: bool | None = None
+    may_bootstrap: bool = False  # The member has never been part of a quorum.
     disk_error: str = ""  # Why the last cold start could not read the disk.
     history: History = History()  # Of a member that runs.
     node_list: NodeList | None = None
     has_seed: bool = False  # A restore has left the state with which the log will begin.
     spec: NodeSpec | None = None  # At its start. The node exits once its entry differs.
     announced_list: NodeList | None = None  # A later one, of a coordinator without a quorum.
+    absent_names: list[str] = []  # The coordinators that this voter finds overdue for a demotion.
+    demoted_name: str = ""  # The coordinator that does not vote, according to this member's log.
+    log_rank: LogRank | None = None  # Of that log, if only a demotion would allow a cold start.
 
 
 class Prepare(Struct):
@@ -69,28 +71,35 @@ class DiskReport(Struct, frozen=True):
     generation: int
     rank: LogRank
     may_bootstrap: bool
-    # A supervisor of an earlier release omits the rest.
-    history_id: int | None = None
-    member_id: int | None = None
+    history_id: int = 0
+    member_id: int = 0
     configurations: tuple[Configuration, ...] = ()  # As in LogSummary.
     recovery_number: int = 0
     write_time: float = 0.0  # As in LogSummary.
-    etcd_cluster_id: int = 0
+    is_rejoining: bool = False  # The node has discarded its disk itself, and has not voted since.
 
     def belongs_to(self, history: History) -> bool:
-        return self.generation == history.generation and self.history_id in (history.id, None)
+        return self.generation == history.generation and self.history_id == history.id
+
+
+class CopyLog(Struct):
+    """Replace the disk that was reported for attempt_id with a copy of that of `source`."""
+
+    attempt_id: str
+    source: NodeSpec
+    source_rank: LogRank
+    member_id: int  # The receiver's, in the copied log.
+    current_term: int  # The highest that any disk reported.
+    history: History
 
 
 class Start(Struct):
-    """Start etcd on the disk that was reported for attempt_id."""
+    """Start etcd on the disk that was reported or copied for attempt_id."""
 
     attempt_id: str
+    history: History  # Stored on the disk once the member votes.
     as_sole_voter: bool = False
-    history: History | None = None  # Stored on the disk once the member votes.
-    # Discard the disk, and start as the node's member among these, which a running peer lists.
-    reset_configuration: Configuration = ()
     cluster: ClusterConfig | None = None  # With as_sole_voter: the latest list that is known.
-    etcd_cluster_id: int = 0  # With reset_configuration. An earlier release omits it.
 
 
 class Release(Struct):
@@ -118,6 +127,10 @@ class SupervisorClient:
         self, nodes: Iterable[NodeSpec], request: Prepare, timeout: float
     ) -> dict[str, DiskReport]:
         return await self._call(nodes, "prepare", request, DiskReport, timeout)
+
+    async def copy_log(self, node: NodeSpec, request: CopyLog, timeout: float) -> bool:
+        """Return whether `node` has installed the copy."""
+        return bool(await self._call([node], "copy", request, SupervisorStatus, timeout))
 
     async def release(self, nodes: Iterable[NodeSpec], request: Release) -> None:
         await self._call(nodes, "release", request, SupervisorStatus, STATUS_TIMEOUT_SECONDS)

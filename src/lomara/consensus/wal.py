@@ -163,6 +163,40 @@ def create_empty_log(etcd_directory: Path, member_id: int, cluster_id: int) -> N
     os.truncate(path, _SEGMENT_BYTES)  # etcd allocates the rest when it opens the file.
 
 
+def reassign_log(etcd_directory: Path, member_id: int, current_term: int) -> None:
+    """Make a copy of another member's log that of member_id. Raises OSError or ValueError.
+
+    Only the metadata of each segment names the member, but every checksum covers all earlier
+    records. The member counts as having voted in current_term, since it may have done so.
+    """
+    checksum, commit_index = 0, 0
+    original_checksum = None  # At the end of the previous segment.
+    paths = list_segments(etcd_directory)
+    for path in paths:
+        with (new_path := path.with_suffix(".reassigned")).open("wb") as file:
+            file.write(_encode_record(RecordType.CHECKSUM, checksum, b""))
+            for record in _read_records(path):
+                data = record.data
+                if (
+                    original_checksum is not None
+                    and google_crc32c.extend(original_checksum, data) != record.checksum
+                ):
+                    raise ValueError(f"the segment before {path.name} is corrupt")
+                original_checksum = record.checksum
+                if record.type == RecordType.METADATA:
+                    data = encode_message({**parse_message(data)[0], 1: member_id})
+                elif record.type == RecordType.HARD_STATE:
+                    commit_index = parse_message(data)[0].get(3, 0)
+                checksum = google_crc32c.extend(checksum, data)
+                file.write(_encode_record(RecordType(record.type), checksum, data))
+            if path == paths[-1]:
+                state = encode_message({1: current_term, 2: member_id, 3: commit_index})
+                checksum = google_crc32c.extend(checksum, state)
+                file.write(_encode_record(RecordType.HARD_STATE, checksum, state))
+                file.truncate(max(file.tell(), _SEGMENT_BYTES))
+        new_path.replace(path)
+
+
 def _encode_record(record_type: RecordType, checksum: int, data: bytes) -> bytes:
     record = encode_message({1: record_type, 2: checksum, 3: data})
     padding = -len(record) % 8

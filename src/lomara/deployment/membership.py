@@ -184,8 +184,7 @@ class ClusterOperator:
                 "conflict",
                 f"{node.name} exists; `lomara cluster replace {node.name}` creates its directory",
             )
-        voter_names = {item.name for item in membership.members if not item.is_learner}
-        joining_names = [n.name for n in cluster.coordinators if n.name not in voter_names]
+        joining_names = membership.list_joining_coordinators()
         if node.is_coordinator and joining_names:
             raise LomaraError(
                 "conflict", f"coordinators join one at a time, and {joining_names} are not voters"
@@ -228,10 +227,6 @@ class ClusterOperator:
         if zones == cluster.node_zones:
             self._save_cluster(cluster)
             return cluster
-        if not membership.has_checksums:
-            raise LomaraError(
-                "conflict", "an earlier release cannot read zones, and would exit; upgrade first"
-            )
         cluster = _raise_version(msgspec.structs.replace(cluster, zones=zones or msgspec.UNSET))
         await self._commit_change(membership, cluster, "relabel_nodes")
         await self._wait_for_audit()
@@ -262,7 +257,7 @@ class ClusterOperator:
             statuses |= await self._supervisors.get_statuses(
                 node for node in voters if node.name not in statuses
             )
-        return [x.name for x in voters if x.name in statuses and statuses[x.name].spec in (None, x)]
+        return [x.name for x in voters if x.name in statuses and statuses[x.name].spec == x]
 
     async def remove_node(
         self, name: str, drain_timeout: float, *, accept_data_loss: bool = False
@@ -272,7 +267,6 @@ class ClusterOperator:
         # The directory's entry may be outdated, but an interrupted removal leaves no other.
         node = next((item for item in cluster.nodes if item.name == name), node)
         await self._plan_removal(node)
-        await self._check_releases(cluster)
         if node.is_aggregator:
             with self._open_client(cluster) as client:
                 # After an interrupted removal the cluster no longer knows the node.
@@ -401,10 +395,8 @@ class ClusterOperator:
         cluster = _change_nodes(membership.cluster, list(nodes.values()), labels)
         if any(old.name == node.name and old.host != node.host for old in membership.cluster.nodes):
             cluster = await self._revoke_node(cluster, node.name)
-        elif labels or await self._needs_serial(membership, node):
+        elif labels or _needs_serial(membership, node):
             cluster = _raise_version(cluster)
-        if cluster.revoked_node_serials:
-            await self._check_releases(membership.cluster)
         action = "add_node" if len(nodes) > len(membership.cluster.nodes) else "replace_node"
         if action == "add_node":
             # A removed node of this name was drained. After the commit, `add` cannot be repeated.
@@ -416,32 +408,6 @@ class ClusterOperator:
         await self.store_serials([Credentials(node_directory).load_identity()])
         await self._wait_for_audit()
         return node_directory
-
-    async def _needs_serial(self, membership: Membership, node: NodeSpec) -> bool:
-        """Whether a recovery would otherwise prefer the list from before the admission of node."""
-        cluster = membership.cluster
-        if any(old.name == node.name for old in cluster.nodes):
-            return node not in cluster.nodes
-        # An addition raises the version, but only a list with a serial replaces a stored one.
-        if not membership.stored_cluster or cluster.revoked_node_serials:
-            return False
-        return not await self._list_outdated_coordinators(cluster)
-
-    async def _list_outdated_coordinators(self, cluster: ClusterConfig) -> list[str]:
-        """Return those whose release exits when it reads a list with revoked_node_serials."""
-        statuses = await self._supervisors.get_statuses(cluster.coordinators)
-        return [name for name in sorted(statuses) if statuses[name].may_bootstrap is None]
-
-    async def _check_releases(self, cluster: ClusterConfig) -> None:
-        """Raise `conflict` if the first serial in `cluster` would stop a coordinator."""
-        if cluster.revoked_node_serials:
-            return
-        if names := await self._list_outdated_coordinators(cluster):
-            raise LomaraError(
-                "conflict",
-                f"the release on {', '.join(names)} cannot read this change of the node list, and "
-                "would exit. Upgrade every node first, or use that release's `lomara` command",
-            )
 
     async def store_serials(self, identities: Sequence[Identity]) -> None:
         """Let a removal from another copy of the directory revoke these nodes' certificates.
@@ -620,7 +586,16 @@ def _change_nodes(
     return changed
 
 
+def _needs_serial(membership: Membership, node: NodeSpec) -> bool:
+    """Whether a recovery would otherwise prefer the list from before the admission of node."""
+    cluster = membership.cluster
+    if any(old.name == node.name for old in cluster.nodes):
+        return node not in cluster.nodes
+    # An addition raises the version, but only a list with a serial replaces a stored one.
+    return bool(membership.stored_cluster) and not cluster.revoked_node_serials
+
+
 def _raise_version(cluster: ClusterConfig) -> ClusterConfig:
-    """Revoke an unused serial, which the version counts. An earlier release refuses a new key."""
+    """Revoke an unused serial, which the version counts."""
     serials = (*(cluster.revoked_node_serials or ()), format_serial(x509.random_serial_number()))
     return msgspec.structs.replace(cluster, revoked_node_serials=tuple(sorted(serials)))
