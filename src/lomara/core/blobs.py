@@ -49,19 +49,34 @@ def add_blob(state: ClusterState, blob: Blob) -> str:
     return blob.id
 
 
+def add_remote_blob(state: ClusterState, blob: Blob) -> str:
+    """Like add_blob, for a blob that another cell keeps for as long as this one needs it."""
+    stored = StoredBlob(blob.id, blob.digest, blob.size, {}, 0)
+    stored = state.remote_blobs.setdefault(blob.id, stored)
+    stored.copies = dict.fromkeys(blob.nodes, state.time)
+    stored.reference_count += 1
+    return blob.id
+
+
 def retain_blob(state: ClusterState, blob_id: str | None) -> None:
     if blob_id is not None:
-        state.blobs[blob_id].reference_count += 1
+        state.get_stored_blob(blob_id).reference_count += 1
 
 
 def release_blob(context: Context, blob_id: str | None) -> None:
     if blob_id is None:
         return
-    stored = context.state.blobs[blob_id]
+    state = context.state
+    stored = state.get_stored_blob(blob_id)
     stored.reference_count -= 1
-    if stored.reference_count == 0:
-        del context.state.blobs[blob_id]
+    if stored.reference_count > 0:
+        return
+    if state.blobs.pop(blob_id, None):
         _delete_blob(context, blob_id)
+    else:
+        del state.remote_blobs[blob_id]
+        state.unreadable_blob_ids.discard(blob_id)
+        context.released_remote_ids.append(blob_id)
 
 
 def discard_blobs(context: Context, blobs: Iterable[Blob]) -> None:
@@ -83,5 +98,5 @@ def reconcile_copies(state: ClusterState, node: str, lost: list[str], found: lis
 
 
 def get_blob(state: ClusterState, blob_id: str) -> Blob:
-    stored = state.blobs[blob_id]
+    stored = state.get_stored_blob(blob_id)
     return Blob(stored.id, stored.digest, stored.size, list(stored.copies))

@@ -2,6 +2,7 @@
 
 from typing import Any, Literal
 
+from lomara.core.cells.state import Medians, Quota, RoundCount
 from lomara.core.evaluations.state import VersionKey
 from lomara.core.state import AuditEntry, EnrolmentToken, Refusal
 from lomara.protocol.api import RevocationKind
@@ -130,6 +131,27 @@ class SetUnreadableBlobs(Tagged):
     removed: list[str]
 
 
+class ApplyMessages(Tagged):
+    """The next messages of a peer's outbox, and its acknowledgment of this log's."""
+
+    peer: int
+    acknowledged_sequence: int
+    messages: list[bytes]
+    time_offset: float  # This log's cluster time less the peer's.
+
+
+class SetRemoteCounts(Tagged):
+    counts: dict[str, RoundCount]  # By job name: the total of the other cells.
+
+
+class SetQuotas(Tagged):
+    quotas: dict[int, dict[str, Quota]]  # By cell, then job name.
+
+
+class SetMedians(Tagged):
+    medians: dict[str, Medians]  # By job name.
+
+
 # Administrative commands. The state machine raises LomaraError, and changes nothing, when one
 # is refused.
 
@@ -227,6 +249,15 @@ class DeleteBundle(Tagged):
     digest: str
 
 
+class AddCell(Tagged):
+    cell: int
+
+
+class AssignSite(Tagged):
+    site: str
+    cell: int
+
+
 class RecordAudit(Tagged):
     entry: AuditEntry
 
@@ -262,6 +293,10 @@ Command = (
     | ExpireLeases
     | ReconcileCopies
     | SetUnreadableBlobs
+    | ApplyMessages
+    | SetRemoteCounts
+    | SetQuotas
+    | SetMedians
     | SubmitTask
     | ChangeTask
     | UpdateTask
@@ -277,6 +312,8 @@ Command = (
     | SetSiteRules
     | AddBundle
     | DeleteBundle
+    | AddCell
+    | AssignSite
     | RecordAudit
     | RecordRefusal
     | RestoreBackup

@@ -3,7 +3,7 @@
 from collections import defaultdict
 
 from lomara.core.observer import StateObserver
-from lomara.core.state import Box, ClusterState
+from lomara.core.state import Box, ClusterState, Job
 from lomara.protocol.link import Order
 
 
@@ -17,6 +17,19 @@ class Context:
         # By cancelled job: the boxes whose updates were expected at its last scan. This cache
         # changes no result, so replicas need not agree on it.
         self.expected_boxes: dict[str, list[str]] = {}
+        # With several cells, what the present command has to tell them.
+        self.changed_jobs: dict[str, None] = {}  # By name.
+        self.deleted_tasks: list[str] = []
+        self.released_remote_ids: list[str] = []  # Of blobs.
+
+    def mark_job(self, job: Job) -> None:
+        """The job's definition has changed, or its part of a round may be ready."""
+        if self.state.peers:
+            self.changed_jobs[job.name] = None
+
+    def notify_job_changed(self, job: Job) -> None:
+        self.mark_job(job)
+        self.observer.on_job_changed(job)
 
     def send_to_box(self, box: Box, order: Order) -> None:
         """Drop the order if the box is offline: its next Hello reconciles it."""

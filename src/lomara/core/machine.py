@@ -7,6 +7,8 @@ from msgspec.structs import replace
 from lomara.core import blobs, commands
 from lomara.core.boxes import connections as boxes
 from lomara.core.boxes import site_rules as sites
+from lomara.core.cells import counts, exchange, membership
+from lomara.core.cells.outbox import broadcast_setting
 from lomara.core.cluster import requests
 from lomara.core.cluster import restore as history
 from lomara.core.context import Context
@@ -50,6 +52,7 @@ def apply_command(context: Context, command: commands.Command) -> None:
                     demand.refresh_evaluations(context, job)
         case commands.StartEpoch(epoch, leader):
             state.epoch, state.leader = epoch, leader
+            membership.add_root_peer(state)
         case commands.RecordResignation():
             pass
         case commands.SetCopyCount(copy_count):
@@ -78,6 +81,18 @@ def apply_command(context: Context, command: commands.Command) -> None:
             blobs.reconcile_copies(state, node, lost, found)
         case commands.SetUnreadableBlobs():
             recovery.set_unreadable_blobs(context, command)
+        case commands.ApplyMessages():
+            exchange.apply_messages(context, command, apply_command)
+        case commands.SetRemoteCounts():
+            counts.set_remote_counts(context, command.counts)
+        case commands.SetQuotas(quotas):
+            counts.distribute_quotas(context, quotas)
+        case commands.SetMedians(medians):
+            counts.distribute_medians(context, medians)
+        case commands.AddCell(cell):
+            membership.add_cell(state, cell)
+        case commands.AssignSite(site, cell):
+            membership.assign_site(context, site, cell)
         case commands.SubmitTask():
             tasks.submit_task(context, command)
         case commands.ChangeTask():
@@ -94,10 +109,12 @@ def apply_command(context: Context, command: commands.Command) -> None:
             tasks.request_split(context, groups, reason, is_final)
         case commands.SetDraining(node, draining):
             state.draining_nodes = _set_membership(state.draining_nodes, node, draining)
+            broadcast_setting(state, command)
         case commands.SetRevoked(kind, name, revoked):
             state.revoked[kind] = _set_membership(state.revoked[kind], name, revoked)
             if revoked:
                 boxes.reject_revoked_updates(context, kind, name)
+            broadcast_setting(state, command)
         case commands.AddEnrolmentToken(token_digest, token, wall_time):
             state.enrolment_tokens = {
                 digest: other
@@ -106,6 +123,7 @@ def apply_command(context: Context, command: commands.Command) -> None:
             } | {token_digest: token}
         case commands.EnrolBox():
             boxes.enrol_box(state, command)
+            broadcast_setting(state, command)
         case commands.SetWallTime(wall_time):
             usage.set_wall_time(state, wall_time)
         case commands.SetSiteRules(site, rules):
@@ -120,9 +138,13 @@ def apply_command(context: Context, command: commands.Command) -> None:
             requests.record_refusal(state, request_id, refusal)
         case commands.RestoreBackup(history_id):
             history.start_history(context, history_id)
-            privacy.exhaust_budgets(context)
+            if state.is_root:
+                privacy.exhaust_budgets(context)
+                membership.send_settings(state, state.peers)
         case _:
             assert_never(command)
+    if state.peers:
+        exchange.send_changes(context)
 
 
 def _set_membership(names: list[str], name: str, is_member: bool) -> list[str]:

@@ -1,5 +1,6 @@
 """The replicated state. Times are cluster seconds: monotonic, and continuous across leaders."""
 
+import math
 from collections import Counter
 from collections.abc import Iterable
 from itertools import zip_longest
@@ -7,6 +8,7 @@ from typing import Literal
 
 from msgspec import Struct, field
 
+from lomara.core.cells.state import Peer, PendingSum, Quota, Reopening, RoundCount
 from lomara.core.evaluations.state import (
     EvaluationRetry,
     OpenEvaluation,
@@ -19,6 +21,7 @@ from lomara.core.site_state import Bundle, TaskRecord
 from lomara.core.updates.norm_sample import NormSample
 from lomara.protocol.api import DominantBox, ErrorSource, Split, TaskChange
 from lomara.protocol.box import Capacity
+from lomara.protocol.cells import ROOT_CELL
 from lomara.protocol.clock import ClusterClock, get_cluster_clock
 from lomara.protocol.errors import ErrorCode
 from lomara.protocol.identifiers import FIRST_HISTORY_ID, UNASSIGNED_TASK_ID
@@ -223,11 +226,24 @@ class Round(Struct):
     # The members for which the updates of refused_boxes were rejected: see empty_updates.py.
     scarce_members: tuple[str, ...] = ()
     refused_boxes: set[str] = set()  # They are in the job's `contributors`. Never iterated.
+    serial: int = 0  # Counts its job's seals and reopenings, and is equal in all cells.
+    # While it is open: what the other cells hold of it. None until each has reported that.
+    remote: RoundCount | None = None
+    duplicate_count: int = 0  # The boxes that two cells count, because their site has moved.
+    awaited_cells: tuple[int, ...] = ()  # In the root: those whose part the sealed round lacks.
+    is_sent: bool = False  # In another cell: its part of the sealed round is in the outbox.
+    root_open_time: float | None = None  # In another cell: open_time by the root's clock.
 
     @property
     def box_count(self) -> int:
-        """The number of boxes that count toward min_updates and min_boxes."""
-        return len(self.boxes)
+        """The number of boxes in all cells that count toward min_updates and min_boxes."""
+        if self.remote is None:
+            return len(self.boxes)
+        return len(self.boxes) + self.remote.box_count - self.duplicate_count
+
+    @property
+    def delayed_seconds(self) -> float:
+        return max(0.0, self.delayed_end_time - self.open_time)
 
 
 class RoundSummary(Struct):
@@ -270,7 +286,7 @@ class Job(Struct):
     optimizer_members: list[Member] = []
     stored_base_versions: tuple[int, ...] = ()  # Their statistics are in the optimizer state.
     may_have_statistics: bool = True  # False once an aggregation has found none in the model.
-    recent_staleness: float = 0.0  # As of the last seal, for fedavgm's default learning rate.
+    recent_staleness: float = 0.0  # Of the latest version, for fedavgm's default learning rate.
     measure_affinity: bool = False  # True until the family's split is decided.
     summaries: list[RoundSummary] = []
     abort_count: int = 0
@@ -289,6 +305,21 @@ class Job(Struct):
     evaluation_review_time: float | None = 0.0  # When those are recomputed. None: not by time.
     patches: list[StoredPatch] = []  # A chain, oldest first.
     mean_patch_count: float = INITIAL_PATCH_COUNT  # In its boxes' recent downloads.
+
+    reopening: Reopening | None = None  # The last one.
+    # The remaining fields are those of a cluster with several cells.
+    revision: int = 0  # Of its last definition.
+    quota: Quota | None = None
+    remote_sums: tuple[PendingSum, ...] = ()  # In the root: RoundCount.pending_sums.
+    is_withheld: bool = False  # In another cell: the root may still add a member to it.
+    is_stalled: bool = False  # In another cell: the root knows of an unreadable input.
+
+    @property
+    def lease_limit(self) -> float:
+        """This cell's part of max_leases."""
+        if self.spec.max_leases is None:
+            return math.inf
+        return min(self.spec.max_leases, self.quota.max_leases if self.quota else math.inf)
 
 
 class BoxResult(Record):
@@ -392,6 +423,7 @@ class Task(Struct):
     has_replaced_trunk: bool = False  # Its leases of version 0 have another member's trunk.
     initial_weight: float | None = None  # As submitted, once SetWeight has replaced it.
     panel: Panel = field(default_factory=Panel)
+    is_released: bool = False  # A member of a merge family that other cells may have trained.
 
     def find_version(self, number: int) -> Version | None:
         index = number - self.versions[0].number
@@ -501,6 +533,28 @@ class ClusterState(Struct):
     # None from a restore until its history starts.
     recovered_positions: list[tuple[int, float]] | None = []
     restored_user_names: list[str] = []  # At the last restore, which lost later audit entries.
+    cell: int = ROOT_CELL
+    peers: dict[int, Peer] = {}  # By cell.
+    active_cells: tuple[int, ...] = ()  # In the root: the other cells that have had a site.
+    site_cells: dict[str, int] = {}  # It is replaced, and never changed in place.
+    last_revision: int = 0  # Of the jobs' definitions.
+    # Those of other cells, which this one neither repairs nor deletes.
+    remote_blobs: dict[str, StoredBlob] = {}
+
+    @property
+    def is_root(self) -> bool:
+        return self.cell == ROOT_CELL
+
+    @property
+    def has_cells(self) -> bool:
+        """Whether the cluster's boxes may be in several cells."""
+        return self.cell != ROOT_CELL or bool(self.active_cells)
+
+    def get_site_cell(self, site: str) -> int:
+        return self.site_cells.get(site, ROOT_CELL)
+
+    def get_stored_blob(self, blob_id: str) -> StoredBlob:
+        return self.blobs.get(blob_id) or self.remote_blobs[blob_id]
 
     @property
     def clock(self) -> ClusterClock:

@@ -68,6 +68,26 @@ class Assignment:
     round_id: int = 0  # The round in progress, during which the job does not move voluntarily.
 
 
+def _has_final_order(state: ClusterState, job: Job) -> bool:
+    """Whether a job that lacks its model, or has a sealed round, waits for this cell's workers."""
+    sealed = job.sealed_round
+    if state.is_root:
+        return job.model_id is None or (sealed is not None and not sealed.awaited_cells)
+    return job.model_id is not None and sealed is not None and not sealed.is_sent
+
+
+def _is_result_missing(
+    state: ClusterState, job: Job, report: RoundAggregated | JobComposed | SumsCompacted
+) -> bool:
+    """Whether the round that the report is for still needs what the report had."""
+    if not isinstance(report, SumsCompacted):
+        return True
+    if (sealed := job.sealed_round) is None:
+        return any(item.end_index < report.end_index for item in job.open_round.sums)
+    is_part_awaited = not (state.is_root or sealed.is_sent)
+    return is_part_awaited and report.end_index == sealed.sums[-1].end_index
+
+
 class AggregationDispatcher:
     def __init__(
         self, state: ClusterState, orders: defaultdict[str, list[Order]], credits: CreditLedger
@@ -121,10 +141,7 @@ class AggregationDispatcher:
         """Call after the state machine has applied `report`. A result that it discarded failed."""
         for job in self._state.jobs.values():
             current = job.sealed_round or job.open_round
-            if current.id == report.round_id and not (
-                isinstance(report, SumsCompacted)
-                and (job.sealed_round or all(x.end_index >= report.end_index for x in current.sums))
-            ):
+            if current.id == report.round_id and _is_result_missing(self._state, job, report):
                 message = f"its {type(report).__name__} was refused, as after a rise of copy_count"
                 self.record_failure(worker_name, OrderFailed(report.round_id, message))
 
@@ -145,6 +162,8 @@ class AggregationDispatcher:
             round_id = (job.sealed_round or job.open_round).id
             is_final = job.model_id is None or job.sealed_round is not None
             if round_id in self._inherited_job_names or not (is_final or job.open_round.sums):
+                continue
+            if is_final and not _has_final_order(state, job):
                 continue
             assignment = self._get_assignment(job, workers)
             if state.time < assignment.start_time:
@@ -171,9 +190,14 @@ class AggregationDispatcher:
                 aggregation_counts[assignment.worker] += 1
                 assignment.final_round_id = (job.sealed_round or job.open_round).id
                 assignment.final_order_time = self._state.time
-                self._orders[assignment.worker].append(
-                    self._create_aggregation(job) if job.model_id else self._create_composition(job)
-                )
+                self._orders[assignment.worker].append(self._create_final_order(job))
+
+    def _create_final_order(self, job: Job) -> AggregateRound | CompactSums | ComposeJob:
+        if job.model_id is None or job.sealed_round is None:
+            return self._create_composition(job)
+        if self._state.is_root:
+            return self._create_aggregation(job)
+        return CompactSums(self._create_inputs(job, job.sealed_round))
 
     def _has_timed_out(self, order_time: float) -> bool:
         state = self._state

@@ -7,6 +7,7 @@ from itertools import islice
 
 from lomara.core.commands import (
     AdvanceTime,
+    ApplyMessages,
     ApplyReports,
     ChangeSlices,
     ChangeTask,
@@ -18,6 +19,9 @@ from lomara.core.commands import (
     ReconcileCopies,
     RemoveBoxes,
     RestoreBackup,
+    SetMedians,
+    SetQuotas,
+    SetRemoteCounts,
     SetSiteRules,
     SetUnreadableBlobs,
     SplitJob,
@@ -33,6 +37,7 @@ from lomara.core.state import ClusterState, Job, Lease
 from lomara.core.updates.norm_sample import MAX_SAMPLE_SIZE
 from lomara.grouping.decision import decide_split, explain_split
 from lomara.leadership.aggregation import AggregationDispatcher
+from lomara.leadership.cells.links import CellLinks
 from lomara.leadership.completion import RoundCompletion
 from lomara.leadership.credit_allocation import CreditAllocator
 from lomara.leadership.credits import CreditLedger
@@ -83,12 +88,14 @@ _SOFT_REPORT_TYPES = frozenset(
 )
 _UNLOGGED_REPORT_TYPES = frozenset({Inventory, CopyProgress})
 # These have no value from a request, so they can always be stored.
-_FREQUENT_COMMAND_TYPES = frozenset({AdvanceTime, ApplyReports, ChangeSlices, GrantLease})
+_FREQUENT_COMMAND_TYPES = frozenset(
+    {AdvanceTime, ApplyReports, ChangeSlices, GrantLease, ApplyMessages, SetRemoteCounts}
+)
 # These have several steps and no precondition, so an error in one is not a refusal.
 _UNCONDITIONAL_COMMAND_TYPES = frozenset(
     {AdvanceTime, ApplyReports, StartSession, EndSession, RemoveBoxes, RestoreBackup}
     | {ExpireLeases, PreemptLease, ReconcileCopies, SetSiteRules, StopCancelledLeases}
-    | {SetUnreadableBlobs}
+    | {SetUnreadableBlobs, ApplyMessages, SetMedians, SetQuotas, SetRemoteCounts}
 )
 
 logger = logging.getLogger(__name__)
@@ -139,6 +146,7 @@ class Controller:
         self.inventories = self._repairer.inventories
         self._unreadable_blobs = UnreadableBlobMonitor(state, self.inventories)
         self.deletions = DeletionQueue(state)
+        self.cells = CellLinks(state, self.scheduler_guard, self.apply)
         self.has_more_decisions = False
         self.has_more_grants = False  # The last plan granted leases, and has more decisions.
 
@@ -282,11 +290,12 @@ class Controller:
             self.apply(RemoveBoxes(box_names))
         for command in self._unreadable_blobs.generate_commands():
             self.apply(command)
+        self.cells.plan_counts()
         self._plan_splits()
         complete_rounds = []
         with _contain_failure("search for complete rounds"):
             complete_rounds = self._completion.find_complete_rounds(self.scheduler)
-        for complete_round in complete_rounds:
+        for complete_round in self.cells.select_complete_rounds(complete_rounds):
             self.apply(complete_round)
         node_workers = self._pools.plan(self.health.select_workers(responsive_workers))
         with _contain_failure("assignment of aggregations"):
@@ -298,6 +307,11 @@ class Controller:
             if self._apply_decision(move):
                 self._granted.append(self.credits.accounts[move.upload_worker].leases[move.lease])
         self.plan_leases(should_stop)
+        quotas = None
+        with _contain_failure("division of the entitlements"):
+            quotas = self.cells.plan_quotas()
+        if quotas:
+            self.apply(quotas)
 
     def _choose_successor(self, job: Job, lease: Lease) -> str | None:
         return self._pools.choose_successor(self.state.boxes[lease.box], lease.upload_bytes)
@@ -374,7 +388,8 @@ class Controller:
     def has_orders(self) -> bool:
         """Whether `take_output` has an order that should not wait for the next heartbeat."""
         context = self._context
-        return bool(self._granted or context.resliced_boxes) or any(context.orders.values())
+        has_grants = bool(self._granted or context.resliced_boxes)
+        return has_grants or any(context.orders.values()) or self.cells.has_messages
 
     def take_output(self) -> tuple[list[Command], dict[str, list[Order]]]:
         """Return the commands to commit, and the orders to send only after they commit."""

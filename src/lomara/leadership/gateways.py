@@ -150,7 +150,9 @@ def _is_minimum_sent(state: ClusterState, job: Job) -> bool:
 
 def _count_possible_boxes(state: ClusterState, job: Job) -> int:
     """Every lease that no longer runs may be a held update."""
-    return len(job.open_round.boxes) + len(job.leases) - state.tasks[job.tasks[0]].running_count
+    current = job.open_round
+    held_count = len(job.leases) - state.tasks[job.tasks[0]].running_count
+    return current.box_count + held_count + (current.remote.held_count if current.remote else 0)
 
 
 def _create_deadline(state: ClusterState, job: Job) -> link.RoundDeadline:

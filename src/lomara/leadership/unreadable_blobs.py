@@ -43,6 +43,7 @@ class UnreadableBlobMonitor:
             self._nodes = nodes
             self._next_scan_time = state.get_time_after(IDLE_SCAN_INTERVAL_SECONDS)
             previous_ids, blob_ids = state.unreadable_blob_ids, self._find_unreadable_blobs()
+            blob_ids |= previous_ids & state.remote_blobs.keys()  # The root decides on these.
             if blob_ids != previous_ids:
                 yield SetUnreadableBlobs(
                     added=sorted(blob_ids - previous_ids), removed=sorted(previous_ids - blob_ids)

@@ -89,7 +89,9 @@ def _compute_wait_time(state: ClusterState, fleet: Fleet, job: JobState) -> floa
     if not job.is_pending:  # A pause lets every running lease finish.
         return end_time if end_time > job.job.open_round.delayed_end_time else None
     # The seal comes only after the updates that the round still lacks, and the oldest end first.
-    saved_count = max(int(spec.target_count) - len(job.job.open_round.boxes), 0)
+    saved_count = max(int(spec.target_count) - job.job.open_round.box_count, 0)
+    if job.job.quota:
+        saved_count = round(saved_count * job.job.quota.fraction)
     if saved_count >= len(leases):
         return None
     lost_seconds *= 1 - saved_count / len(leases)
@@ -221,7 +223,7 @@ def _assign_idle_slots(
             )
     for lease in sorted(candidates, key=attrgetter("end_time")):
         job = lease.job
-        max_count = min(job.job.spec.max_leases or math.inf, job.server_lease_count)
+        max_count = min(job.job.lease_limit, job.server_lease_count)
         has_room = free_slot_counts[lease.box] >= lease.slot_count
         if has_room and job.lease_count + counts[job] < max_count:
             free_slot_counts[lease.box] -= lease.slot_count

@@ -32,7 +32,8 @@ class DownloadEstimates:
         latest = get_latest_version(state, job)
         is_current = job.patches and job.patches[-1].model_id == job.model_id
         patches = reversed(job.patches) if is_current else ()
-        totals = accumulate((state.blobs[patch.blob_id].size for patch in patches), initial=0)
+        sizes = (state.get_stored_blob(patch.blob_id).size for patch in patches)
+        totals = accumulate(sizes, initial=0)
         self._megabits_by_version = {
             latest - count: size * MEGABITS_PER_BYTE for count, size in enumerate(totals)
         }

@@ -44,7 +44,8 @@ def compute_entitlements(
     box_count = len(fleet.uplinks)
     keys = supply_table.compute_class_keys()
     _, first_boxes, class_indices = np.unique(keys, return_index=True, return_inverse=True)
-    sizes = np.bincount(class_indices)
+    weights = fleet.get_weights()
+    sizes = np.bincount(class_indices, weights)
     importances = np.bincount(class_indices, supply_table.importances).astype(float)
     scales = _sample_classes(importances, supply_table.job_counts[first_boxes])
     sampled = np.flatnonzero(scales)
@@ -53,13 +54,13 @@ def compute_entitlements(
     # Each is [sampled class, job].
     lease_counts, slot_counts, uplink_fractions = np.zeros((3, len(sampled), len(jobs)))
     for index, job in enumerate(jobs):
-        rates, _ = job.compute_lease_rates(fleet)
+        rates = job.compute_lease_rates(fleet)[0] * weights
         counts = (np.bincount(class_indices, rates) * scales)[sampled]
         lease_counts[:, index] = counts * (
             lease_fractions[index] * rates.sum() / (counts.sum() + 1e-12)
         )
         slot_counts[:, index] = job.compute_slot_counts(fleet)[first_boxes[sampled]]
-        fractions = job.compute_least_uplinks(fleet) / fleet.uplinks
+        fractions = job.compute_least_uplinks(fleet) / fleet.uplinks * weights
         uplink_fractions[:, index] = (np.bincount(class_indices, fractions) / sizes)[sampled]
         yield estimate_pass_seconds(box_count)
 

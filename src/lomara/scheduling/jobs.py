@@ -4,6 +4,7 @@ import math
 from collections import Counter
 
 from lomara.core.jobs.demand import get_open_version
+from lomara.core.jobs.members import count_member_boxes
 from lomara.core.rounds.sealing import MAX_ROUND_FACTOR, get_end_time
 from lomara.core.state import ClusterState, Job
 from lomara.protocol.box import Capacity
@@ -157,7 +158,7 @@ class JobState:
     def accepts_lease(self) -> bool:
         """Whether max_leases and the servers allow another lease, of either kind."""
         count = self.lease_count
-        is_below_limit = count < (self.job.spec.max_leases or math.inf)
+        is_below_limit = count < self.job.lease_limit
         return is_below_limit and count < self.server_lease_count and not self.is_deferred
 
     @property
@@ -181,7 +182,7 @@ class JobState:
 
     @property
     def is_owed_max_leases(self) -> bool:
-        max_slot_count = (self.job.spec.max_leases or math.inf) * self.supply.slots_per_lease
+        max_slot_count = self.job.lease_limit * self.supply.slots_per_lease
         return self.unit_slot_count >= policy.PROMISED_SHARE * max_slot_count
 
     @property
@@ -222,13 +223,36 @@ class JobState:
         """A box without samples of a member does not count toward that member's minimum."""
         current = self.job.open_round
         required_count = max(self.min_updates, current.min_box_count)
-        for name, boxes in current.empty_boxes.items():
-            empty_count = len(boxes)
+        for name in current.empty_boxes:
+            empty_count = current.box_count - count_member_boxes(current, name)
             minimum = max(self._member_minimums.get(name, 0), current.min_box_count)
             required_count = max(required_count, minimum + empty_count)
         if required_count > current.box_count:
             required_count += self._partner_count
-        return required_count - current.box_count - len(self.uploaded_boxes)
+        missing_count = required_count - current.box_count - len(self.uploaded_boxes)
+        if self.job.quota is None or missing_count <= 0:
+            return missing_count
+        # Each cell leases its part of the boxes that the round could still get.
+        fraction = self.job.quota.fraction
+        if current.remote:
+            own_count = self.count_available_boxes()
+            fraction = own_count / max(own_count + current.remote.available_count, 1)
+        return max(1, math.ceil(fraction * missing_count))
+
+    def count_available_boxes(self) -> int:
+        """Count this cell's eligible boxes that the open round lacks."""
+        return max(0, self.supply.box_count - len(self.job.open_round.boxes))
+
+    @property
+    def own_min_updates(self) -> float:
+        """This cell's part of min_updates."""
+        quota = self.job.quota
+        return self.job.spec.min_updates * (quota.fraction if quota else 1)
+
+    def update_can_publish(self) -> None:
+        quota = self.job.quota
+        has_boxes = self.supply.box_count >= max(self.min_updates, 1)
+        self.can_publish = quota.can_publish if quota else has_boxes
 
     def count_lease_slots(self, capacity: Capacity) -> int:
         """A lease holds every slot of a box whose compute or uplink its declared slice fills."""

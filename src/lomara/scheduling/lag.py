@@ -46,7 +46,7 @@ def apply_drf(jobs: Sequence[JobState], claims: Sequence[Claim], capacity: Float
 def _count_usable_slots(job: JobState) -> float:
     spec, seconds = job.job.spec, job.lease_seconds * job.duration_factor
     duty = 1.0 if spec.target_updates else min(1.0, seconds / spec.round_seconds)
-    lease_count = min(job.supply.box_count * duty, spec.max_leases or math.inf)
+    lease_count = min(job.supply.box_count * duty, job.job.lease_limit)
     return lease_count * job.supply.slots_per_lease
 
 
@@ -137,9 +137,9 @@ def _compute_window_lag(job: JobState, now: float) -> float:
 
 
 def _update_quota(job: JobState, now: float) -> None:
-    spec, age, seconds = job.job.spec, now - job.open_time, job.lease_seconds * job.duration_factor
+    age, seconds = now - job.open_time, job.lease_seconds * job.duration_factor
     # A round lasts until the job's entitlement has paid for min_updates leases.
-    needed = spec.min_updates * seconds * job.supply.slots_per_lease / job.unit_slot_count
+    needed = job.own_min_updates * seconds * job.supply.slots_per_lease / job.unit_slot_count
     quota = job.period_seconds = max(job.round_seconds, min(needed, WINDOW_SECONDS))
     if age > quota or job.count_missing_updates() > job.lease_count:
         quota = max(quota, age + seconds)
@@ -202,10 +202,10 @@ def update_priority(job: JobState, now: float) -> None:
 
 def update_limits(job: JobState, now: float) -> None:
     """Keep the job from using up max_leases on small boxes, or its boxes at a round's start."""
-    spec, seconds = job.job.spec, job.lease_seconds * job.duration_factor
+    seconds = job.lease_seconds * job.duration_factor
     # A stalled round takes any box, since the large ones may be fewer than min_updates.
     is_stalled = now >= job.end_time and job.is_round_late(now)
-    max_leases = math.inf if is_stalled else spec.max_leases or math.inf
+    max_leases = math.inf if is_stalled else max(job.job.lease_limit, 1)
     # A job that lags although it holds nearly all of its max_leases needs larger leases.
     is_full = job.lease_count + 1 >= policy.TARGET_SHARE * max_leases
     rounding = 0.75 if is_full and job.lag_seconds > policy.LAG_SCALE_SECONDS else 0.25

@@ -1,6 +1,7 @@
 """Keeps every task's entitlement current, within a bounded time per call."""
 
 from collections.abc import Callable, Generator, Sequence
+from typing import Protocol
 
 import numpy as np
 
@@ -8,7 +9,8 @@ from lomara.core.state import ClusterState
 from lomara.scheduling import drf, policy
 from lomara.scheduling.drf import Claim, FloatArray
 from lomara.scheduling.entitlement import compute_entitlements
-from lomara.scheduling.fleet import Fleet
+from lomara.scheduling.jobs import JobState
+from lomara.scheduling.requirements import FleetSnapshot
 from lomara.scheduling.supply import SupplyTable, estimate_pass_seconds
 
 # The estimated CPU time that one call may spend on the entitlement.
@@ -40,9 +42,19 @@ def estimate_entitlements(
     return drf.compute_drf_allocation(np.array([slot_count]), demands, claims, minimums, maximums)
 
 
+class PlannedFleet(Protocol):
+    """One cell's boxes, or a sample of all cells' boxes."""
+
+    change_count: int
+    jobs: Sequence[JobState]
+    offering_counts: FloatArray
+
+    def take_snapshot(self) -> FleetSnapshot: ...
+
+
 class Planner:
     def __init__(
-        self, state: ClusterState, fleet: Fleet, report_error: Callable[[Exception], None]
+        self, state: ClusterState, fleet: PlannedFleet, report_error: Callable[[Exception], None]
     ) -> None:
         self._state, self._fleet, self._report_error = state, fleet, report_error
         self.supply_table = SupplyTable(fleet.take_snapshot())
@@ -78,6 +90,15 @@ class Planner:
         """Return each job's online boxes over those for which its entitlement was solved."""
         return self._fleet.offering_counts / np.maximum(self._solved_box_counts, 1)
 
+    def get_solved_box_count(self, job: JobState) -> float:
+        return max(float(self._solved_box_counts[job.index]), 1.0)
+
+    def get_scale(self, job: JobState) -> float:
+        return float(self._fleet.offering_counts[job.index]) / self.get_solved_box_count(job)
+
+    def count_usable_slots(self) -> float:
+        return sum(self.slot_counts.values())
+
     def check_drift(self) -> None:
         """Solve again if the fleet has changed: at once if by much."""
         now, counts = self._state.time, self._box_counts
@@ -104,10 +125,11 @@ class Planner:
             if item not in table.supplies:
                 table.add_job(item)
                 yield estimate_pass_seconds(len(fleet.uplinks))
-        self.capacity = np.sum([fleet.slot_counts, fleet.compute_units, fleet.uplinks], axis=1)
+        resources = np.array([fleet.slot_counts, fleet.compute_units, fleet.uplinks])
+        self.capacity = np.sum(resources * fleet.get_weights(), axis=1)
         for job in jobs:
             job.supply = table.supplies[job.requirements]
-            job.can_publish = job.supply.box_count >= max(job.min_updates, 1)
+            job.update_can_publish()
             if job.grant_count == 0:
                 job.lease_seconds = job.supply.lease_seconds
                 job.squared_seconds = job.lease_seconds**2

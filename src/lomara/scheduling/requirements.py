@@ -25,6 +25,10 @@ class FleetSnapshot:
     compute_units: FloatArray
     uplinks: FloatArray
     downlinks: FloatArray
+    weights: FloatArray | None = None  # In a sample: the boxes that each one stands for.
+
+    def get_weights(self) -> FloatArray:
+        return np.ones(len(self.uplinks)) if self.weights is None else self.weights
 
 
 @dataclass(frozen=True, slots=True, eq=False)
@@ -43,9 +47,11 @@ class Requirements:
     def is_offered_by(self, capacity: Capacity) -> bool:
         return is_job_offered(capacity, self.spec, self.tenants, self.tasks)
 
+    def find_offering_groups(self, fleet: FleetSnapshot) -> NDArray[np.bool_]:
+        return np.array([self.is_offered_by(group) for group in fleet.groups], dtype=bool)
+
     def find_offering_boxes(self, fleet: FleetSnapshot) -> NDArray[np.bool_]:
-        offered = np.array([self.is_offered_by(group) for group in fleet.groups], dtype=bool)
-        return offered[fleet.group_indices]
+        return self.find_offering_groups(fleet)[fleet.group_indices]
 
     def find_large_enough_boxes(self, fleet: FleetSnapshot) -> NDArray[np.bool_]:
         spec = self.spec

@@ -160,8 +160,13 @@ class Scheduler(SchedulingObserver):
         elapsed, self._refresh_time = now - self._refresh_time, now
         self._refreshed_change_count = self.fleet.change_count
         for job, scale in zip(jobs, planner.get_scales().tolist(), strict=True):
-            slot_count = sum(planner.slot_counts[name] for name in job.job.tasks)
-            job.set_entitlement(slot_count * (1 if job.job.spec.max_leases else scale), now)
+            if (quota := job.job.quota) and quota.slot_count is not None:
+                slot_count = quota.scale_slot_count(float(self.fleet.offering_counts[job.index]))
+                job.update_can_publish()
+            else:
+                slot_count = sum(planner.slot_counts[name] for name in job.job.tasks)
+                slot_count *= 1 if job.job.spec.max_leases else scale
+            job.set_entitlement(slot_count, now)
             self._exposure_seconds += elapsed * job.ledger.slot_count
         if is_sample_due := now >= self._next_sample_time:
             self._record_samples(now)

@@ -50,26 +50,27 @@ class SupplyTable:
         fleet = self.fleet
         rates, durations = job.compute_lease_rates(fleet)
         eligible = rates > 0
-        count = int(eligible.sum())
+        weights = eligible * fleet.get_weights()
+        count = round(weights.sum())
         if count == 0:
             self.supplies[job] = Supply()
             return
         slot_counts = job.compute_slot_counts(fleet) * eligible
         self._keys += self._hash_values(slot_counts)
         self.job_counts += eligible
-        np.maximum(self.importances, eligible / count, out=self.importances)
+        np.maximum(self.importances, weights / count, out=self.importances)
         slices = job.compute_least_uplinks(fleet) * eligible
         np.maximum(self._largest_slices, slices, out=self._largest_slices)
-        usable_slot_count = float(rates @ slot_counts)
+        usable_slot_count = float((rates * weights) @ slot_counts)
         limit = (job.spec.max_leases or np.inf) * float(slot_counts.max())
         self.supplies[job] = Supply(
             box_count=count,
-            slow_fraction=int((eligible & (fleet.uplinks < self.slow_uplink_mbps)).sum()) / count,
+            slow_fraction=float(weights @ (fleet.uplinks < self.slow_uplink_mbps)) / count,
             slow_uplink_mbps=self.slow_uplink_mbps,
             slot_count=min(usable_slot_count, limit),
-            slots_per_lease=usable_slot_count / float(rates.sum()),
-            lease_seconds=float(durations @ eligible) / count,
-            downlink_mbps=count / float((eligible / fleet.downlinks).sum()),
+            slots_per_lease=usable_slot_count / float((rates * weights).sum()),
+            lease_seconds=float(durations @ weights) / count,
+            downlink_mbps=count / float((weights / fleet.downlinks).sum()),
         )
 
     def compute_class_keys(self) -> NDArray[np.uint64]:

@@ -82,6 +82,9 @@ def end_session(context: Context, worker_name: str) -> None:
 def join_box(context: Context, worker: Worker, report: BoxJoined) -> None:
     """Adopt the box's own list of leases, which covers every message that was lost."""
     state, hello = context.state, report.hello
+    if state.get_site_cell(hello.site) != state.cell:
+        context.orders[worker.info.name].append(DisconnectBox(hello.box, report.connection))
+        return
     box = state.boxes.get(hello.box)
     if box is None:
         box = state.boxes[hello.box] = Box(hello.box, hello.site, hello.capacity, None, 0, 0, 0, 0)
@@ -164,7 +167,7 @@ def _enforce_max_leases(context: Context, resumed: Lease) -> None:
 
 
 def _exceeds_max_leases(state: ClusterState, job: Job) -> bool:
-    return 0 < (job.spec.max_leases or 0) < state.tasks[job.tasks[0]].running_count
+    return job.lease_limit < state.tasks[job.tasks[0]].running_count
 
 
 def _is_kept_by_sibling(state: ClusterState, lease: Lease, job: Job) -> bool:

@@ -2,6 +2,8 @@
 
 from msgspec.structs import replace
 
+from lomara.core.cells.outbox import broadcast_setting
+from lomara.core.commands import SetSiteRules
 from lomara.core.context import Context
 from lomara.core.leases.lifecycle import get_lease_tasks, revoke_lease
 from lomara.core.site_state import get_record_key
@@ -40,6 +42,7 @@ def set_site_rules(context: Context, site: str, rules: SiteRules) -> None:
     """Revoke the leases that the rules forbid. Completed uploads are still acknowledged."""
     state = context.state
     state.site_rules[site] = rules
+    broadcast_setting(state, SetSiteRules(site, rules))
     for box in state.boxes.values():
         if box.site == site:
             set_declared_capacity(state, box, get_declared_capacity(box))

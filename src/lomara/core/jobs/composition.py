@@ -9,8 +9,10 @@ from typing import Literal, TypeVar
 from msgspec.structs import replace
 
 from lomara.core.blobs import add_blob, discard_blobs, is_referenceable, release_blob, retain_blob
+from lomara.core.cells.state import Quota
 from lomara.core.context import Context
 from lomara.core.jobs.demand import is_waiting_for_members, refresh_demand
+from lomara.core.jobs.families import has_started
 from lomara.core.jobs.patches import drop_patches
 from lomara.core.leases.lifecycle import get_job_leases
 from lomara.core.rounds.sealing import (
@@ -110,6 +112,7 @@ def create_job(state: ClusterState, task_names: Sequence[str]) -> Job:
         open_round=create_round(state),
         demand_time=state.time,
         task_ids=tuple(task.id for task in tasks),
+        quota=Quota() if state.has_cells else None,
     )
     job.norms.parameter_count = sum(task.info.parameter_count for task in tasks)
     state.jobs[job.name] = job
@@ -172,9 +175,9 @@ def split_job(context: Context, job: Job, groups: list[list[str]]) -> None:
     and no work in progress is lost.
     """
     replaced = {name for name in job.tasks if context.state.tasks[name].has_replaced_trunk}
-    if not context.state.tasks[job.tasks[0]].acknowledged_count:
+    if not has_started(context.state.tasks[job.tasks[0]]):
         groups = [sort_by_submission(context.state, group) for group in groups]
-    children = [_create_child(context.state, job, group) for group in groups]
+    children = [create_child(context.state, job, group) for group in groups]
     for child in children:
         _inherit_trunk(context, job, child, replaced)
     remove_job(context, job)
@@ -192,6 +195,7 @@ def _inherit_trunk(context: Context, parent: Job, child: Job, replaced_tasks: se
     source = state.tasks[parent.tasks[0]].versions[-1]
     trunk_id = parent.trunk_id or source.model_id
     is_training = any(lease.train for lease in get_job_leases(state, child))
+    is_training |= state.tasks[parent.tasks[0]].is_released
     is_started = parent.trunk_id or parent.sealed_round or parent.open_round.entries or is_training
     has_trunk = source.number > 0 or trunk_id == state.tasks[child.tasks[0]].versions[-1].model_id
     if is_started:
@@ -219,10 +223,11 @@ def _inherit_round(state: ClusterState, inherited: Round, round_id: int, group: 
         site_metrics={name: copy.deepcopy(inherited.site_metrics.get(name, {})) for name in group},
         affinity_total=[],
         affinity_count=0,
+        remote=None,
     )
 
 
-def _create_child(state: ClusterState, parent: Job, group: list[str]) -> Job:
+def create_child(state: ClusterState, parent: Job, group: list[str]) -> Job:
     child = create_job(state, group)
     if parent.sealed_round is not None:
         child.sealed_round = _inherit_round(state, parent.sealed_round, child.open_round.id, group)
@@ -241,6 +246,7 @@ def _create_child(state: ClusterState, parent: Job, group: list[str]) -> Job:
     child.invalid_boxes = set(parent.invalid_boxes)
     child.mean_patch_count = parent.mean_patch_count
     child.abort_count = parent.abort_count
+    child.reopening, child.remote_sums = parent.reopening, parent.remote_sums
     child.model_norm = parent.model_norm
     child.norms = copy.deepcopy(parent.norms)
     child.norm_rejections = copy.deepcopy(parent.norm_rejections)

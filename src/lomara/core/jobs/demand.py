@@ -64,7 +64,7 @@ def is_complete(task: Task, job: Job) -> bool:
 
 def finish_if_complete(state: ClusterState, task: Task, job: Job) -> bool:
     """Return whether the task's status changed."""
-    if task.status not in ("running", "paused") or not is_complete(task, job):
+    if not state.is_root or task.status not in ("running", "paused") or not is_complete(task, job):
         return False
     task.was_paused = task.status == "paused"
     task.status = "finished"
@@ -86,7 +86,7 @@ def compute_demand(state: ClusterState, job: Job) -> JobDemand:
         return "none"
     if statuses != {"running"} or not can_publish(state, job):
         return "none"
-    if is_waiting_for_members(job):
+    if is_waiting_for_members(job) or job.is_withheld or job.is_stalled:
         return "none"
     # The latest model is already one version behind the open round while a round is sealed.
     is_stale = job.sealed_round is not None and get_open_limit(state, job, "max_staleness") == 0
@@ -100,7 +100,7 @@ def refresh_demand(context: Context, job: Job, *, changed: bool = False) -> None
         job.demand_time = context.state.time
     if changed or demand != job.demand:
         job.demand = demand
-        context.observer.on_job_changed(job)
+        context.notify_job_changed(job)
     if changed:
         refresh_evaluations(context, job)
 

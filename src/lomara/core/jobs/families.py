@@ -4,6 +4,7 @@ from collections.abc import Container
 
 from msgspec.structs import replace
 
+from lomara.core.context import Context
 from lomara.core.jobs.demand import is_waiting_for_members
 from lomara.core.leases.shared import iterate_shared_leases
 from lomara.core.state import ClusterState, Family, Job, Task
@@ -12,6 +13,8 @@ from lomara.protocol.errors import LomaraError
 from lomara.protocol.tasks import ModelInfo, TaskSpec
 
 MAX_FAMILY_SIZE = 64
+# Real seconds for which a family's new job takes further members, in a cluster of several cells.
+JOIN_SECONDS = 5.0
 # One lease and one aggregation serve every member, so these keys cannot differ.
 SHARED_KEYS = ("dataset", "trainer", "bundle", "optimizer", "encoding", "max_versions")
 
@@ -115,8 +118,30 @@ def list_shared_changes(task: Task) -> list[TaskChange]:
     ]
 
 
+def has_started(task: Task) -> bool:
+    """Whether any cell may have acknowledged an update of a family's member."""
+    return task.acknowledged_count > 0 or task.is_released
+
+
+def is_withheld(state: ClusterState, job: Job) -> bool:
+    """A join replaces the job's round, so no other cell trains it while a member may join."""
+    return job.spec.merge_family is not None and not state.tasks[job.tasks[0]].is_released
+
+
+def release_family(context: Context, job: Job) -> None:
+    """Let the other cells train the job once it has started, or has waited for JOIN_SECONDS."""
+    state = context.state
+    if not (state.is_root and is_withheld(state, job) and job.demand == "train"):
+        return
+    is_open = _is_unstarted(state, state.tasks[job.tasks[0]])
+    if not is_open or job.demand_time <= state.get_time_after(-JOIN_SECONDS):
+        for name in job.tasks:
+            state.tasks[name].is_released = True
+        context.mark_job(job)
+
+
 def _is_unstarted(state: ClusterState, task: Task) -> bool:
-    return task.acknowledged_count == 0 and state.jobs[task.job].measure_affinity
+    return not has_started(task) and state.jobs[task.job].measure_affinity
 
 
 def _is_joinable(state: ClusterState, task: Task) -> bool:

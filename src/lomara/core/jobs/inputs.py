@@ -18,7 +18,7 @@ def get_bundle_blob_id(state: ClusterState, job: Job) -> str | None:
 
 def find_unreadable_inputs(state: ClusterState, job: Job) -> dict[str, InputKind]:
     """Return the kind of each unreadable input, by blob ID. A job with any gets no lease."""
-    if not state.unreadable_blob_ids:
+    if not (state.unreadable_blob_ids or job.remote_sums):
         return {}
     latest_versions = [state.tasks[name].versions[-1] for name in job.tasks]
     model_ids = [job.model_id]
@@ -31,4 +31,7 @@ def find_unreadable_inputs(state: ClusterState, job: Job) -> dict[str, InputKind
             for item in pending.sums:
                 inputs[item.blob_id] = "acknowledged updates"
     inputs[get_bundle_blob_id(state, job)] = "bundle"
-    return {key: kind for key, kind in inputs.items() if key and key in state.unreadable_blob_ids}
+    found = {key: kind for key, kind in inputs.items() if key and key in state.unreadable_blob_ids}
+    if latest_versions[0].number != job.spec.max_versions:
+        found |= {x.blob_id: "acknowledged updates" for x in job.remote_sums if x.is_unreadable}
+    return found

@@ -80,11 +80,13 @@ def get_member_minimum(state: ClusterState, current: Round, task: str) -> int:
 
 def count_reported_boxes(current: Round) -> int:
     """Return the box_count that the round would have with the updates that it refused."""
-    return current.box_count + len(current.refused_boxes - current.boxes)
+    remote_count = current.remote.refused_count if current.remote else 0
+    return current.box_count + len(current.refused_boxes - current.boxes) + remote_count
 
 
 def count_member_boxes(current: Round, task: str) -> int:
-    return len(current.boxes) - len(current.empty_boxes.get(task, ()))
+    remote_count = current.remote.empty_counts.get(task, 0) if current.remote else 0
+    return current.box_count - len(current.empty_boxes.get(task, ())) - remote_count
 
 
 def list_members_below_minimum(state: ClusterState, job: Job) -> list[str]:

@@ -52,7 +52,9 @@ def drop_patches(context: Context, job: Job, count: int) -> None:
 def drop_unreadable_patches(context: Context, job: Job, blob_ids: Collection[str]) -> None:
     """The older patches go too, because no chain can pass the gap."""
     counts = [index + 1 for index, patch in enumerate(job.patches) if patch.blob_id in blob_ids]
-    drop_patches(context, job, max(counts, default=0))
+    if counts:
+        drop_patches(context, job, max(counts))
+        context.mark_job(job)
 
 
 def list_lease_patches(

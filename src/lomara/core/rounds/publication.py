@@ -27,6 +27,7 @@ def publish_round(context: Context, report: RoundAggregated) -> None:
         job is None
         or sealed is None
         or sealed.id != report.round_id
+        or sealed.awaited_cells
         or not all(is_referenceable(state, blob) for blob in blobs)
     ):
         discard_blobs(context, blobs)
@@ -61,7 +62,7 @@ def publish_round(context: Context, report: RoundAggregated) -> None:
         append_version(context, job, task, version)
 
     append_patch(context, job, report)
-    replaced_ids = [job.model_id, job.optimizer_state_id, *(item.blob_id for item in sealed.sums)]
+    replaced_ids = [job.model_id, job.optimizer_state_id]
     job.model_id, job.model_norm = add_blob(state, report.model), report.model_norm
     optimizer_state = report.optimizer_state
     job.optimizer_state_id = add_blob(state, optimizer_state) if optimizer_state else None
@@ -74,15 +75,23 @@ def publish_round(context: Context, report: RoundAggregated) -> None:
     for blob_id in replaced_ids:
         release_blob(context, blob_id)
     release_blob(context, job.trunk_id)
-    job.sealed_round = job.trunk_id = None
-    job.empty_members = {name: x for name, x in job.empty_members.items() if name in state.boxes}
+    job.trunk_id = None
+    end_sealed_round(context, job, sealed)
     if job.measure_affinity and len(job.tasks) > 1:
         _record_summary(state, job, sealed)
 
-    forget_old_norms(context, job)
     apply_due_changes(context, job)
     refresh_demand(context, job, changed=True)
     advance_round(context, job)
+
+
+def end_sealed_round(context: Context, job: Job, sealed: Round) -> None:
+    """Call once the round's version is the job's latest."""
+    for item in sealed.sums:
+        release_blob(context, item.blob_id)
+    job.sealed_round, boxes = None, context.state.boxes
+    job.empty_members = {name: x for name, x in job.empty_members.items() if name in boxes}
+    forget_old_norms(context, job)
 
 
 def append_version(context: Context, job: Job, task: Task, version: Version) -> None:

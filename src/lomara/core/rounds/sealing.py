@@ -7,6 +7,7 @@ from lomara.core.blobs import add_blob, discard_blobs, is_referenceable, release
 from lomara.core.commands import DelayRound
 from lomara.core.context import Context
 from lomara.core.jobs.demand import can_publish, get_open_limit, get_open_version, refresh_demand
+from lomara.core.jobs.families import release_family
 from lomara.core.jobs.members import find_member_below_minimum
 from lomara.core.leases.lifecycle import (
     get_base_version,
@@ -46,24 +47,35 @@ def is_abort_due(state: ClusterState, job: Job) -> bool:
 
 
 def advance_round(context: Context, job: Job) -> None:
-    """Seal the open round if it is due, or abort it after abort_seconds under min_updates."""
+    """Seal the open round if it is due, or abort it after abort_seconds under min_updates.
+
+    Only the root does either, once every other cell has reported its count of the round.
+    """
     state, spec, current = context.state, job.spec, job.open_round
     review_refused_boxes(context, job)
+    may_decide = True
+    if state.has_cells:
+        may_decide = state.is_root and current.remote is not None
+        release_family(context, job)
     box_count = current.box_count
     if (
         box_count < spec.min_updates
         or box_count < current.min_box_count
         or find_member_below_minimum(state, job)
     ):
-        if is_abort_due(state, job) and not is_minimum_uploaded(state, job):
+        if may_decide and is_abort_due(state, job) and not is_minimum_uploaded(state, job):
             _abort_round(context, job)
         return
-    if must_await_shared_lease(state, job):
+    if must_await_shared_lease(state, job) or (
+        current.remote and current.remote.awaits_shared_lease
+    ):
         # As without its minimum, the round is due no earlier than the end of the wait.
         current.minimum_time = current.due_time = None
         return
     if current.minimum_time is None:
         current.minimum_time = state.time
+    if not may_decide:
+        return
     if current.due_time is None:
         if _is_delayed(state, job):
             return
@@ -78,7 +90,11 @@ def advance_round(context: Context, job: Job) -> None:
 
 
 def seal_round(context: Context, job: Job) -> None:
-    job.sealed_round, job.open_round = job.open_round, create_round(context.state)
+    sealed = job.sealed_round = job.open_round
+    sealed.remote, sealed.duplicate_count = None, 0
+    sealed.awaited_cells = context.state.active_cells
+    job.open_round = create_round(context.state)
+    job.open_round.serial = sealed.serial + 1
     revoke_unusable_leases(context, job)
     refresh_demand(context, job, changed=True)
 
@@ -86,7 +102,7 @@ def seal_round(context: Context, job: Job) -> None:
 def delay_round(context: Context, command: DelayRound) -> None:
     job = context.state.jobs[command.job]
     job.open_round.delayed_end_time, job.open_round.due_time = command.end_time, None
-    context.observer.on_job_changed(job)
+    context.notify_job_changed(job)
 
 
 def complete_round(context: Context, job: Job) -> None:
@@ -111,6 +127,8 @@ def _is_delayed(state: ClusterState, job: Job) -> bool:
     """A delay ends early once it saves no update, so a vanished box never holds a seal."""
     if state.time >= job.open_round.delayed_end_time or state.time >= get_end_time(job):
         return False
+    if job.open_round.remote and job.open_round.remote.expects_last_updates:
+        return True
     return next(iterate_last_round_leases(state, job), None) is not None
 
 
@@ -120,6 +138,8 @@ def _is_drained(context: Context, job: Job) -> bool:
     for task in job.tasks:
         if state.tasks[task].status != "cancelled":
             return False
+    if state.active_cells and not are_other_cells_idle(job):
+        return False
     # Every step of the clock calls this, so it scans again only when the last scan is used up.
     boxes = context.expected_boxes.setdefault(job.name, [])
     while boxes and not is_update_expected(state, job, boxes[-1]):
@@ -127,6 +147,12 @@ def _is_drained(context: Context, job: Job) -> bool:
     if not boxes:
         boxes += [box for box in job.leases if is_update_expected(state, job, box)]
     return not boxes
+
+
+def are_other_cells_idle(job: Job) -> bool:
+    """Whether none expected an update after it had applied the job's present definition."""
+    count = job.open_round.remote
+    return count is not None and count.revision == job.revision and not count.expects_updates
 
 
 def is_update_expected(state: ClusterState, job: Job, box_name: str) -> bool:
@@ -174,9 +200,13 @@ def revoke_unusable_leases(context: Context, job: Job) -> None:
 def _abort_round(context: Context, job: Job) -> None:
     """Release the round's leases. Its acknowledged updates wait for the round that publishes."""
     job.open_round.open_time = context.state.time
-    if job.demand != "train":
-        return
-    job.abort_count += 1
+    context.mark_job(job)
+    if job.demand == "train":
+        job.abort_count += 1
+        revoke_aborted_leases(context, job)
+
+
+def revoke_aborted_leases(context: Context, job: Job) -> None:
     context.observer.on_work_discarded(job)
     for lease in get_job_leases(context.state, job):
         is_needed = any(
@@ -188,20 +218,25 @@ def _abort_round(context: Context, job: Job) -> None:
     context.observer.on_job_changed(job)
 
 
-def compact_sums(context: Context, report: SumsCompacted) -> None:
-    """Replace a prefix of an open round's sums with their total.
+def _get_compactable_round(state: ClusterState, job: Job) -> Round | None:
+    """An aggregation may be reading a sealed round's sums, and a recovery may still change the
+    discounts of the round after it. Only a cell's part is compacted after the seal."""
+    if job.sealed_round is None:
+        return job.open_round
+    return None if state.is_root or job.sealed_round.is_sent else job.sealed_round
 
-    A sealed round is left alone, because an aggregation may be reading its sums. So is the round
-    after it, whose discounts a recovery may still change.
-    """
+
+def compact_sums(context: Context, report: SumsCompacted) -> None:
+    """Replace a prefix of an open round's sums with their total, or all sums of a part."""
     state = context.state
-    job = next((job for job in state.jobs.values() if job.open_round.id == report.round_id), None)
-    sums = job.open_round.sums if job else []
+    jobs = state.jobs.values()
+    job = next((x for x in jobs if (x.sealed_round or x.open_round).id == report.round_id), None)
+    compacted = _get_compactable_round(state, job) if job else None
+    sums = compacted.sums if compacted else []
     replaced = [item for item in sums if item.end_index <= report.end_index]
     if (
         job is None
-        or job.sealed_round is not None
-        or len(replaced) < 2
+        or len(replaced) < (max(len(sums), 2) if job.sealed_round else 2)
         or replaced[-1].end_index != report.end_index
         or not is_referenceable(state, report.blob)
     ):
@@ -212,6 +247,8 @@ def compact_sums(context: Context, report: SumsCompacted) -> None:
         total.update_count = sum(item.update_count for item in replaced)
         total.weight = sum(item.weight for item in replaced)
     sums[: len(replaced)] = [total]
+    if job.sealed_round:
+        context.mark_job(job)
     for item in replaced:
         release_blob(context, item.blob_id)
     if any(item.blob_id in state.unreadable_blob_ids for item in replaced):

@@ -4,7 +4,7 @@ from collections import defaultdict
 from collections.abc import Iterable
 
 from lomara.core.blobs import get_blob
-from lomara.core.jobs.demand import get_latest_version
+from lomara.core.jobs.demand import get_latest_version, get_open_version
 from lomara.core.jobs.members import has_member_weights
 from lomara.core.leases.lifecycle import get_base_version, get_job_leases
 from lomara.core.state import ClusterState, Job, Round, Task
@@ -55,6 +55,9 @@ def _find_later_bases(state: ClusterState, job: Job) -> set[int]:
     for lease in get_job_leases(state, job):
         if lease.train and lease.decision == "open":
             versions.add(get_base_version(lease))
+    if state.active_cells:  # The root does not know their leases.
+        oldest_version = max(0, get_open_version(state, job) - 1 - job.spec.max_staleness)
+        versions.update(range(oldest_version, get_latest_version(state, job)))
     if job.spec.max_staleness > 0:  # It is leased until the sealed round is published.
         versions.add(get_latest_version(state, job))
     return versions

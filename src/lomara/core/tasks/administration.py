@@ -3,6 +3,8 @@
 from msgspec.structs import replace
 
 from lomara.core.blobs import add_blob, discard_blobs, is_referenceable
+from lomara.core.cells.outbox import broadcast_setting
+from lomara.core.cells.support import check_support
 from lomara.core.commands import ChangeTask, SetWeight, SubmitTask
 from lomara.core.context import Context
 from lomara.core.jobs.composition import create_job, remove_job, sort_by_submission, split_job
@@ -12,6 +14,7 @@ from lomara.core.jobs.families import (
     find_rejoinable_job,
     forget_affinity,
     get_active_members,
+    has_started,
     list_shared_changes,
     validate_family_member,
 )
@@ -61,6 +64,8 @@ def submit_task(context: Context, command: SubmitTask) -> None:
             "unavailable", f"the initial model was not stored on {state.copy_count} nodes in time"
         )
     check_bundle(state, spec)
+    if state.active_cells:
+        check_support(spec)
     validate_family_member(state, spec, command.info)
 
     incumbent = find_joinable_job(state, spec)
@@ -123,7 +128,7 @@ def start_complete_family(context: Context, family: str) -> None:
     members = get_active_members(context.state, family)
     member_count = len(members)
     # A member that has trained shows that the family has reached its merge_size.
-    reached_sizes = [x.spec.merge_size for x in members if x.acknowledged_count]
+    reached_sizes = [x.spec.merge_size for x in members if has_started(x)]
     member_count = max([member_count, *reached_sizes])
     # A cancelled member must not wait once it resumes.
     members = [x for x in context.state.tasks.values() if x.spec.merge_family == family]
@@ -198,6 +203,12 @@ def _delete_task(context: Context, task: Task) -> None:
         groups = _isolate_task([list(job.tasks)], name)
         record_split(state, job, groups, f"task {name} was deleted")
         split_job(context, job, groups)
+    remove_task(context, task)
+
+
+def remove_task(context: Context, task: Task) -> None:
+    """Remove a task that is alone in its job."""
+    state, name = context.state, task.spec.name
     job = state.jobs[task.job]
     for lease in get_job_leases(state, job):
         if len(get_lease_jobs(state, lease)) == 1:
@@ -206,6 +217,8 @@ def _delete_task(context: Context, task: Task) -> None:
     for version in list_versions(task):
         release_version(context, version)
     del state.tasks[name]
+    if state.active_cells:
+        context.deleted_tasks.append(name)
     family = task.spec.merge_family
     if family:
         forget_affinity(state, family, name)
@@ -216,11 +229,13 @@ def _delete_task(context: Context, task: Task) -> None:
 def set_weight(context: Context, command: SetWeight) -> None:
     if command.kind == "tenant":
         context.state.tenant_weights[command.name] = command.weight
+        broadcast_setting(context.state, command)
     else:
         task = get_task(context.state, command.name)
         if task.initial_weight is None:
             task.initial_weight = task.spec.weight
         task.spec = replace(task.spec, weight=command.weight)
+        context.mark_job(context.state.jobs[task.job])
     context.observer.on_weights_changed()
 
 
@@ -234,6 +249,7 @@ def request_split(context: Context, groups: list[list[str]], reason: str, is_fin
     record_split(state, job, groups, reason)
     job.measure_affinity &= not is_final
     job.summaries = []
+    context.mark_job(job)
     if len(groups) > 1:
         split_job(context, job, groups)
     else:

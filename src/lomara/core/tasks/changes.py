@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from lomara.core.cells.support import check_support
 from lomara.core.context import Context
 from lomara.core.evaluations.ranking import record_ranking
 from lomara.core.evaluations.results import (
@@ -34,7 +35,7 @@ from lomara.core.leases.lifecycle import (
     revoke_lease,
 )
 from lomara.core.leases.shared import iterate_shared_leases
-from lomara.core.rounds.sealing import advance_round, revoke_unusable_leases
+from lomara.core.rounds.sealing import advance_round, are_other_cells_idle, revoke_unusable_leases
 from lomara.core.state import ClusterState, Job, Task
 from lomara.core.tasks.bundles import check_bundle
 from lomara.core.tasks.retention import apply_retention
@@ -95,6 +96,7 @@ def plan_change(
             earlier_count += sum(x.staleness > max_staleness for x in job.open_round.entries)
         unpublished_count = _check_last_version(state, job, specs[name])
         _check_shared_leases(state, job, specs[name])
+        _check_other_cells(state, task, specs[name], from_version)
     if earlier_count and from_version is not None:
         raise LomaraError(
             "conflict",
@@ -158,6 +160,32 @@ def _check_shared_leases(state: ClusterState, job: Job, spec: TaskSpec) -> None:
             )
 
 
+def _check_other_cells(
+    state: ClusterState, task: Task, spec: TaskSpec, from_version: int | None
+) -> None:
+    """Refuse a change of the open round that depends on updates which only another cell knows."""
+    job = state.jobs[task.job]
+    if not state.active_cells or not can_publish(state, job):
+        return
+    number, count = get_open_version(state, job), job.open_round.remote
+    is_idle = job.demand == "none" and are_other_cells_idle(job)
+    subject = f"other cells may be adding updates to version {number} of task {spec.name!r}"
+    if not is_idle and spec.max_versions is not None and spec.max_versions < number:
+        raise LomaraError(
+            "conflict",
+            f"{subject}, which max_versions={spec.max_versions} would never publish; use "
+            f"max_versions={number}, or pause the task and let its leases end",
+        )
+    is_stricter = spec.max_staleness < get_open_limit(state, job, "max_staleness")
+    is_affected = is_stricter or (job.sealed_round is None and _is_lease_changed(task.spec, spec))
+    if from_version is not None and is_affected and not (is_idle and count and not count.box_count):
+        raise LomaraError(
+            "conflict",
+            f"{subject} with the current settings; use from_version={number + 1}, or omit it to "
+            "keep them",
+        )
+
+
 def _check_last_version(state: ClusterState, job: Job, spec: TaskSpec) -> int:
     """Refuse to end before an open round with its minimum. Count the updates of a smaller one."""
     current, number = job.open_round, get_open_version(state, job)
@@ -209,6 +237,8 @@ def _validate_changes(state: ClusterState, task: Task, added: TaskChange) -> Tas
             )
         if change is added:
             check_bundle(state, spec)
+            if state.active_cells:
+                check_support(spec)
             result = spec
     return result
 
@@ -233,6 +263,7 @@ def update_task(context: Context, task: Task, patch: Patch, from_version: int | 
         member.pending_changes = insert_change(member.pending_changes, change)
     job = state.jobs[task.job]
     record_ranking(task, plan.spec)
+    context.mark_job(job)
     if job.sealed_round is None:
         apply_due_changes(context, job)
         advance_round(context, job)
@@ -260,13 +291,7 @@ def apply_due_changes(context: Context, job: Job) -> None:
         return
     job.spec = replace(create_job_spec(tasks), merge_size=job.spec.merge_size)
     job.scalars = list_scalars([task.spec for task in tasks])
-    readmit_refused_boxes(job)
-    review_limits(context, job)
-    job.open_round.due_time = None
-    if job.open_round.box_count < job.spec.min_updates:
-        job.open_round.minimum_time = None
     for previous, task in zip(previous_specs, tasks, strict=True):
-        is_extended = job.spec.max_versions != latest_version
         _update_rankings(task, previous)
         is_extended = not is_complete(task, job)
         apply_retention(context, task)
@@ -274,6 +299,18 @@ def apply_due_changes(context: Context, job: Job) -> None:
             task.status = "paused" if task.was_paused else "running"
             reopen_round(state, job)
         finish_if_complete(state, task, job)
+    adopt_specs(context, job, previous_specs)
+    refresh_demand(context, job, changed=True)
+
+
+def adopt_specs(context: Context, job: Job, previous_specs: list[TaskSpec]) -> None:
+    """Apply the job's new specs to this cell's leases. The caller calls refresh_demand."""
+    tasks = [context.state.tasks[name] for name in job.tasks]
+    readmit_refused_boxes(job)
+    review_limits(context, job)
+    job.open_round.due_time = None
+    if job.open_round.box_count < job.spec.min_updates:
+        job.open_round.minimum_time = None
     pairs = zip(previous_specs, tasks, strict=True)
     if any(_is_lease_changed(spec, task.spec) for spec, task in pairs):
         job.empty_members = {}  # The new settings may select other samples.
@@ -285,7 +322,6 @@ def apply_due_changes(context: Context, job: Job) -> None:
     revoke_unusable_leases(context, job)
     # An observer derives what it knows of a job from the spec that the job had at first.
     context.observer.on_job_removed(job)
-    refresh_demand(context, job, changed=True)
 
 
 def _update_rankings(task: Task, previous: TaskSpec) -> None:

@@ -4,9 +4,10 @@ from collections import defaultdict
 
 from msgspec.structs import replace
 
+from lomara.core.cells.state import Reopening
 from lomara.core.context import Context
 from lomara.core.jobs.demand import refresh_demand
-from lomara.core.rounds.staleness import decrement_staleness
+from lomara.core.rounds.reopening import rebuild_round
 from lomara.core.state import ClusterState, Job, Round
 from lomara.protocol.tasks import PrivacyBudget
 from lomara.protocol.values import parse_lease_id
@@ -42,19 +43,5 @@ def exhaust_budgets(context: Context) -> None:
             task.status = "finished"
         if job.sealed_round is not None:
             # A second aggregation would publish the same sum with other noise.
-            decrement_staleness(job.open_round)
-            _prepend_round(job.open_round, job.sealed_round)
-            job.sealed_round = None
+            rebuild_round(context, job, Reopening(job.open_round.serial + 1))
         refresh_demand(context, job, changed=True)
-
-
-def _prepend_round(current: Round, earlier: Round) -> None:
-    """The updates stay stored and listed as pending."""
-    offset = earlier.sums[-1].end_index
-    current.sums = earlier.sums + [
-        replace(item, start_index=item.start_index + offset, end_index=item.end_index + offset)
-        for item in current.sums
-    ]
-    current.entries = earlier.entries + current.entries
-    current.boxes |= earlier.boxes
-    current.total_weight += earlier.total_weight

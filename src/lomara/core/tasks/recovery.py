@@ -5,37 +5,25 @@ when the blobs return. See journal/task-recovery.md.
 """
 
 from dataclasses import dataclass
-from typing import NamedTuple
-
-from msgspec.structs import replace
 
 from lomara.core.blobs import release_blob, retain_blob
+from lomara.core.cells.state import PendingSum, Reopening
 from lomara.core.commands import SetUnreadableBlobs
 from lomara.core.context import Context
 from lomara.core.jobs.composition import mark_replaced_trunks, split_job
 from lomara.core.jobs.demand import get_latest_version, refresh_demand, refresh_evaluations
-from lomara.core.jobs.inputs import find_unreadable_inputs, list_pending_rounds
+from lomara.core.jobs.inputs import find_unreadable_inputs
 from lomara.core.jobs.patches import drop_unreadable_patches
 from lomara.core.jobs.splits import record_split
 from lomara.core.leases.lifecycle import get_job_leases, revoke_lease
 from lomara.core.rounds.publication import append_version
-from lomara.core.rounds.sealing import advance_round, create_round
-from lomara.core.rounds.staleness import decrement_staleness
-from lomara.core.state import ClusterState, Job, ManifestEntry, Round, Sum, Task, Version
+from lomara.core.rounds.reopening import list_own_sums, rebuild_round, revoke_lost_leases
+from lomara.core.rounds.sealing import advance_round
+from lomara.core.state import ClusterState, Job, Task, Version
 from lomara.core.tasks.changes import apply_due_changes
 from lomara.core.tasks.lost_history import LostHistory, discard_lost_history, find_lost_history
 from lomara.core.tasks.retention import get_version, list_versions, release_version
-from lomara.core.updates.empty import readmit_refused_boxes
 from lomara.protocol.errors import LomaraError
-from lomara.protocol.values import parse_lease_id
-
-
-class _RoundPart(NamedTuple):
-    """Sums that can be kept or discarded independently of the round's others."""
-
-    sums: list[Sum]
-    entries: list[ManifestEntry]
-    weight: float
 
 
 @dataclass(frozen=True)
@@ -109,7 +97,7 @@ def _has_lost_job_state(state: ClusterState, job: Job) -> bool:
     return (
         bool(set(find_unreadable_inputs(state, job).values()) - {"bundle"})
         or job.optimizer_state_id in state.unreadable_blob_ids
-        or any(_is_part_lost(state, part) for part in _list_parts(job))
+        or any(item.is_unreadable for item in _list_pending_sums(state, job))
     )
 
 
@@ -148,7 +136,8 @@ def _group_members(state: ClusterState, job: Job) -> list[list[str]]:
 
 def _plan_group(state: ClusterState, job: Job, names: list[str]) -> GroupRecovery:
     number = find_model_version(state, state.tasks[names[0]])
-    pending_count = sum(len(pending.entries) for pending in list_pending_rounds(job))
+    pending_sums = _list_pending_sums(state, job)
+    pending_count = sum(len(item.leases) for item in pending_sums)
     if number is None:
         return GroupRecovery(names, None, False, [], pending_count, False)
     latest = state.tasks[job.tasks[0]].versions[-1]
@@ -158,10 +147,10 @@ def _plan_group(state: ClusterState, job: Job, names: list[str]) -> GroupRecover
     )
     is_rollback = number < latest.number or is_trunk_lost
     lost_leases = [
-        entry.lease
-        for part in _list_parts(job)
-        if is_rollback or _is_part_lost(state, part)
-        for entry in part.entries
+        lease_id
+        for item in pending_sums
+        if is_rollback or item.is_unreadable
+        for lease_id in item.leases
     ]
     resets_optimizer = job.optimizer_state_id is not None and (
         is_rollback or not _is_readable(state, job.optimizer_state_id)
@@ -170,26 +159,9 @@ def _plan_group(state: ClusterState, job: Job, names: list[str]) -> GroupRecover
     return GroupRecovery(names, number, is_rollback, lost_leases, kept_count, resets_optimizer)
 
 
-def _list_parts(job: Job) -> list[_RoundPart]:
-    """Return one part for each sum. A round's entries are in the order of its sums."""
-    parts = []
-    for pending in list_pending_rounds(job):
-        # The sums that an earlier release stored have no update_count. They precede the others,
-        # and form one part.
-        counted_sums = [item for item in pending.sums if item.update_count]
-        start_index = len(pending.entries) - sum(item.update_count for item in counted_sums)
-        if other_sums := [item for item in pending.sums if not item.update_count]:
-            weight = pending.total_weight - sum(item.weight for item in counted_sums)
-            parts.append(_RoundPart(other_sums, pending.entries[:start_index], weight))
-        for item in counted_sums:
-            end_index = start_index + item.update_count
-            parts.append(_RoundPart([item], pending.entries[start_index:end_index], item.weight))
-            start_index = end_index
-    return parts
-
-
-def _is_part_lost(state: ClusterState, part: _RoundPart) -> bool:
-    return not all(_is_readable(state, item.blob_id) for item in part.sums)
+def _list_pending_sums(state: ClusterState, job: Job) -> list[PendingSum]:
+    """Return those of all cells."""
+    return [*list_own_sums(state, job), *job.remote_sums]
 
 
 def recover_task(context: Context, task: Task) -> None:
@@ -219,10 +191,9 @@ def _recover_group(context: Context, job: Job, group: GroupRecovery) -> None:
     state = context.state
     if group.model_version is None:
         return
-    for lease in get_job_leases(state, job):
-        if (group.is_rollback and lease.train) or not _is_readable(state, lease.model_id):
-            revoke_lease(context, lease)
-    _rebuild_round(context, job, keeps_readable_sums=not group.is_rollback)
+    revoke_lost_leases(context, job, is_rollback=group.is_rollback)
+    lost_ids = tuple(x.blob_id for x in _list_pending_sums(state, job) if x.is_unreadable)
+    rebuild_round(context, job, Reopening(job.open_round.serial + 1, group.is_rollback, lost_ids))
     if group.resets_optimizer:
         release_blob(context, job.optimizer_state_id)
         job.optimizer_state_id = None
@@ -236,49 +207,6 @@ def _recover_group(context: Context, job: Job, group: GroupRecovery) -> None:
     apply_due_changes(context, job)
     refresh_demand(context, job, changed=True)
     advance_round(context, job)
-
-
-def _rebuild_round(context: Context, job: Job, *, keeps_readable_sums: bool) -> None:
-    """Replace the sealed and the open round with one open round, which needs the minimum again.
-
-    Its ID is new, so no worker uses a subtotal or reports a result that has a discarded sum.
-    """
-    state, previous_rounds = context.state, list_pending_rounds(job)
-    readmit_refused_boxes(job)
-    if job.sealed_round is not None:
-        decrement_staleness(job.open_round)
-    rebuilt = create_round(state)
-    for part in _list_parts(job):
-        if keeps_readable_sums and not _is_part_lost(state, part):
-            _append_part(rebuilt, part)
-            continue
-        for item in part.sums:
-            release_blob(context, item.blob_id)
-    job.contributors &= rebuilt.boxes  # The boxes of the discarded updates may train again.
-    # A migrated outlier has an entry, but its box may not count toward the minimum.
-    rebuilt.boxes &= {box for pending in previous_rounds for box in pending.boxes}
-    for name in job.tasks:
-        entries = [entry for entry in rebuilt.entries if entry.get_member_weight(name)]
-        if empty_boxes := rebuilt.boxes - _get_boxes(entries):
-            rebuilt.empty_boxes[name] = empty_boxes
-    if rebuilt.entries:
-        rebuilt.open_time = previous_rounds[0].open_time
-        rebuilt.min_box_count = max(item.min_box_count for item in previous_rounds)
-    job.sealed_round, job.open_round = None, rebuilt
-
-
-def _append_part(target: Round, part: _RoundPart) -> None:
-    for item in part.sums:
-        start_index = target.sums[-1].end_index if target.sums else 0
-        end_index = start_index + item.end_index - item.start_index
-        target.sums.append(replace(item, start_index=start_index, end_index=end_index))
-    target.entries += part.entries
-    target.boxes |= _get_boxes(part.entries)
-    target.total_weight += part.weight
-
-
-def _get_boxes(entries: list[ManifestEntry]) -> set[str]:
-    return {parse_lease_id(entry.lease)[0] for entry in entries}
 
 
 def _roll_back_model(context: Context, job: Job, number: int) -> None:

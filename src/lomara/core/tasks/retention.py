@@ -78,6 +78,9 @@ def _delete_results(version: Version) -> None:
 
 def apply_retention(context: Context, task: Task) -> None:
     """Rank the versions, and delete the models and results that the task needs no longer."""
+    if not context.state.is_root:
+        _trim_replica(context, task)
+        return
     retained = _list_retained_versions(task)
     candidate_numbers = update_candidates(context.state, task, retained)
     first_recent_number = task.versions[-1].number - task.spec.retain_versions + 1
@@ -93,6 +96,13 @@ def apply_retention(context: Context, task: Task) -> None:
     old_versions = task.kept_versions + task.versions[:-MAX_VERSION_RECORD_COUNT]
     task.kept_versions = [version for version in old_versions if version.model_id]
     del task.versions[:-MAX_VERSION_RECORD_COUNT]
+
+
+def _trim_replica(context: Context, task: Task) -> None:
+    """A cell other than the root needs only the latest version."""
+    for version in task.versions[:-1]:
+        release_version(context, version)
+    del task.versions[:-1]
 
 
 def pin_version(context: Context, task: Task, number: int, is_pinned: bool) -> None:

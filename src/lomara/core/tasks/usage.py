@@ -95,9 +95,9 @@ def record_usage(
     is_downloaded = is_uploaded or release.outcome == "evaluated" or release.download_seconds > 0
     slot_seconds = lease.slot_count * (lease.active_seconds + _get_outage_seconds(lease, release))
     upload_bytes = lease.upload_bytes if is_uploaded and is_upload_confirmed else 0
-    download_bytes = state.blobs[lease.model_id].size if is_downloaded else 0
+    download_bytes = state.get_stored_blob(lease.model_id).size if is_downloaded else 0
     if release.download_bytes is not None:
-        download_bytes = min(release.download_bytes, state.blobs[lease.model_id].size)
+        download_bytes = min(release.download_bytes, state.get_stored_blob(lease.model_id).size)
     _add_usage(state, lease, site, slot_seconds, upload_bytes, download_bytes)
 
 

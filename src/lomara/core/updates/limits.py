@@ -7,7 +7,7 @@ from collections.abc import Sequence
 from lomara.core.context import Context
 from lomara.core.jobs.demand import get_latest_version
 from lomara.core.state import ClusterState, Job, Lease, NormRejection, Round
-from lomara.core.updates.norm_sample import MAX_SAMPLE_SIZE, MIN_SAMPLE_SIZE, BoxNorm
+from lomara.core.updates.norm_sample import MAX_SAMPLE_SIZE, MIN_SAMPLE_SIZE, BoxNorm, NormSample
 from lomara.protocol.api import DominantBox
 from lomara.protocol.eligibility import is_job_offered
 from lomara.protocol.limits import (
@@ -125,12 +125,16 @@ def _get_min_sample_size(state: ClusterState, job: Job) -> int:
     return max(MIN_SAMPLE_SIZE, job.spec.max_leases or MAX_SAMPLE_SIZE)
 
 
+def update_medians(state: ClusterState, job: Job, sample: NormSample) -> None:
+    min_size = _get_min_sample_size(state, job)
+    sample.update_medians(_compute_initial_norm(job), job.spec.min_updates, min_size)
+
+
 def review_limits(context: Context, job: Job) -> None:
     """Update the medians, and end the backoff of each rejected box that the limits now admit."""
     state = context.state
-    job.norms.update_medians(
-        _compute_initial_norm(job), job.spec.min_updates, _get_min_sample_size(state, job)
-    )
+    if not state.has_cells:  # Otherwise the root's leader merges the samples of all cells.
+        update_medians(state, job, job.norms)
     if not job.norm_rejections:
         return
     limits = create_limits(state, job, [state.tasks[name].spec for name in job.tasks])

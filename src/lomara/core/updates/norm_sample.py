@@ -20,6 +20,11 @@ MAX_FAILURE_COUNT = 3
 _SHRINK_FACTOR = 0.875
 
 
+def hash_box_name(box_name: str) -> float:
+    """Return a number in [0, 1)."""
+    return (xxhash.xxh3_64_intdigest(box_name.encode()) >> 11) / 2**53
+
+
 class BoxNorm(Record):
     """A box's latest update, whether it was acknowledged or rejected."""
 
@@ -43,7 +48,7 @@ class NormSample(Struct):
     median_sample_count: int = 0  # 0 until a majority has reported.
 
     def _is_sampled(self, box_name: str) -> bool:
-        return xxhash.xxh3_64_intdigest(box_name.encode()) < self.fraction * 2**64
+        return hash_box_name(box_name) < self.fraction
 
     def record_grant(self, box_name: str, version: int) -> None:
         if item := self.boxes.get(box_name):

@@ -39,12 +39,17 @@ def _list_missing_counts(state: ClusterState, job: Job, uploaded_boxes: set[str]
         required_count = get_member_minimum(state, current, name)
         counts[name] = max(missing_count, required_count - count_member_boxes(current, name))
     added_count = len(uploaded_boxes - current.boxes)
+    if current.remote:
+        added_count += current.remote.uploaded_count
     return [count - added_count for count in counts.values()]
 
 
+def find_uploaded_boxes(state: ClusterState, job: Job) -> set[str]:
+    return set(_iterate_deliverable_boxes(state, job, ()))
+
+
 def is_minimum_uploaded(state: ClusterState, job: Job) -> bool:
-    uploaded_boxes = set(_iterate_deliverable_boxes(state, job, ()))
-    return max(_list_missing_counts(state, job, uploaded_boxes)) <= 0
+    return max(_list_missing_counts(state, job, find_uploaded_boxes(state, job))) <= 0
 
 
 def _is_job_offered_in_hours(box: Box, job: Job) -> bool:

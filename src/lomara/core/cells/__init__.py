@@ -1,0 +1,1 @@
+"""What the root and the other cells send each other, and how each applies it."""

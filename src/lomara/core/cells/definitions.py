@@ -1,0 +1,68 @@
+"""The root's definitions of its jobs, from which the other cells maintain their replicas."""
+
+from collections.abc import Iterable
+
+from lomara.core.blobs import get_blob
+from lomara.core.cells.messages import JobDefinition, JobsChanged, TaskDefinition
+from lomara.core.cells.outbox import send_message
+from lomara.core.cells.state import Medians
+from lomara.core.jobs.demand import get_latest_version
+from lomara.core.jobs.families import is_withheld
+from lomara.core.jobs.inputs import find_unreadable_inputs
+from lomara.core.state import ClusterState, Job, Task
+
+
+def send_definitions(
+    state: ClusterState, job_names: Iterable[str], deleted_tasks: list[str]
+) -> None:
+    """Give each of the jobs that still exists a new revision, and queue it for the cells."""
+    definitions = {}
+    for job in filter(None, map(state.jobs.get, job_names)):
+        state.last_revision = job.revision = state.last_revision + 1
+        definitions[job.name] = _define_job(state, job)
+    blob_ids = [blob.id for definition in definitions.values() for blob in definition.blobs]
+    send_message(state, state.active_cells, JobsChanged(definitions, deleted_tasks), blob_ids)
+
+
+def _define_task(task: Task) -> TaskDefinition:
+    model_id = task.versions[-1].model_id
+    assert model_id is not None
+    return TaskDefinition(
+        id=task.id,
+        spec=task.spec,
+        info=task.info,
+        status=task.status,
+        submit_time=task.submit_time,
+        pending_changes=task.pending_changes,
+        model_id=model_id,
+    )
+
+
+def _define_job(state: ClusterState, job: Job) -> JobDefinition:
+    tasks = [_define_task(state.tasks[name]) for name in job.tasks]
+    blob_ids = dict.fromkeys(filter(None, (job.model_id, *(task.model_id for task in tasks))))
+    blob_ids |= dict.fromkeys(patch.blob_id for patch in job.patches)
+    has_unreadable_inputs = bool(find_unreadable_inputs(state, job))
+    return JobDefinition(
+        revision=job.revision,
+        tasks=tasks,
+        spec=job.spec,
+        download_bytes=job.download_bytes,
+        upload_bytes=job.upload_bytes,
+        model_id=job.model_id,
+        model_norm=job.model_norm,
+        patches=job.patches,
+        medians=Medians(job.norms.median_norm, job.norms.median_sample_count),
+        measure_affinity=job.measure_affinity,
+        is_withheld=is_withheld(state, job),
+        latest_version=get_latest_version(state, job),
+        has_sealed_round=job.sealed_round is not None,
+        serial=job.open_round.serial,
+        open_time=job.open_round.open_time,
+        delayed_seconds=job.open_round.delayed_seconds,
+        abort_count=job.abort_count,
+        reopening=job.reopening,
+        blobs=[get_blob(state, blob_id) for blob_id in blob_ids],
+        unreadable_blob_ids=[key for key in blob_ids if key in state.unreadable_blob_ids],
+        has_unreadable_inputs=has_unreadable_inputs,
+    )

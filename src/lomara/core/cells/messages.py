@@ -1,0 +1,130 @@
+"""The messages of the outboxes. Each is decided state, which its receiver cannot refuse.
+
+An outbox stores them encoded, so they are a part of the log format. None contains a set, whose
+encoding would differ between replicas.
+"""
+
+from lomara.core.cells.state import Medians, Quota, Reopening
+from lomara.core.commands import EnrolBox, SetDraining, SetRevoked, SetSiteRules, SetWeight
+from lomara.core.state import ManifestEntry, Mean, SiteMeans, StoredPatch, Sum, TaskKey
+from lomara.protocol.api import TaskChange
+from lomara.protocol.link import Tagged
+from lomara.protocol.site_api import SiteRules
+from lomara.protocol.tasks import ModelInfo, TaskSpec, TaskStatus
+from lomara.protocol.values import Blob, Record
+
+# From the root to another cell.
+
+
+class RootSettings(Tagged):
+    """The first message. Later changes of these follow as the commands that made them."""
+
+    tenant_weights: dict[str, float]
+    site_rules: dict[str, SiteRules]
+    site_cells: dict[str, int]
+    enrolled_boxes: dict[str, str]
+    enrolled_gateways: dict[str, str]
+    revoked: dict[str, list[str]]
+    draining_nodes: list[str]
+
+
+ForwardedCommand = EnrolBox | SetDraining | SetRevoked | SetSiteRules | SetWeight
+
+
+class SiteAssigned(Tagged):
+    site: str
+    cell: int
+
+
+class TaskDefinition(Record):
+    id: str
+    spec: TaskSpec
+    info: ModelInfo
+    status: TaskStatus
+    submit_time: float
+    pending_changes: list[TaskChange]
+    model_id: str  # Of its latest version.
+
+
+class JobDefinition(Record):
+    """All that a cell needs to lease a job and to collect its updates. Times are the root's."""
+
+    revision: int
+    tasks: list[TaskDefinition]
+    spec: TaskSpec
+    download_bytes: int
+    upload_bytes: int
+    model_id: str | None
+    model_norm: float
+    patches: list[StoredPatch]
+    medians: Medians
+    measure_affinity: bool
+    is_withheld: bool
+    latest_version: int
+    has_sealed_round: bool
+    serial: int  # Of the open round, as are the next two.
+    open_time: float
+    delayed_seconds: float
+    abort_count: int
+    reopening: Reopening | None
+    blobs: list[Blob]  # Those that it names.
+    unreadable_blob_ids: list[str]  # Of `blobs`.
+    has_unreadable_inputs: bool
+
+    @property
+    def task_names(self) -> list[str]:
+        return [task.spec.name for task in self.tasks]
+
+
+class JobsChanged(Tagged):
+    """What one command did. A job that gets a task of another job replaces that job."""
+
+    jobs: dict[str, JobDefinition]
+    deleted_tasks: list[str]
+
+
+class QuotasChanged(Tagged):
+    quotas: dict[str, Quota]  # By job name.
+
+
+class MediansChanged(Tagged):
+    medians: dict[str, Medians]  # By job name.
+
+
+# From another cell to the root.
+
+
+class RoundPart(Tagged):
+    """A cell's updates of a sealed round. The cell keeps the blobs until the round has ended."""
+
+    tasks: list[TaskKey]  # Of its job, which the root may have split since.
+    serial: int
+    sums: list[Sum]
+    blobs: list[Blob]
+    entries: list[ManifestEntry]
+    total_weight: float
+    min_box_count: int
+    metrics: dict[str, dict[str, Mean]]
+    site_metrics: dict[str, dict[str, SiteMeans]]
+    affinity_total: list[list[float]]
+    affinity_count: int
+    mean_patch_count: float
+
+
+class BlobsReleased(Tagged):
+    """The cell needs none of these, unless a message after applied_sequence names it again."""
+
+    blob_ids: list[str]
+    applied_sequence: int
+
+
+Message = (
+    RootSettings
+    | ForwardedCommand
+    | SiteAssigned
+    | JobsChanged
+    | QuotasChanged
+    | MediansChanged
+    | RoundPart
+    | BlobsReleased
+)

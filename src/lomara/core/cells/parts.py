@@ -1,0 +1,116 @@
+"""The parts of a sealed round: each cell sends one, and the root aggregates them all.
+
+The root seals on counts that may be outdated, and checks the minimum again on the parts. So no
+cell votes, and no receipt waits for the root. See journal/cells.md.
+"""
+
+from lomara.core.blobs import add_remote_blob, get_blob
+from lomara.core.cells.messages import RoundPart
+from lomara.core.cells.outbox import send_to_root
+from lomara.core.cells.state import Reopening
+from lomara.core.context import Context
+from lomara.core.jobs.demand import refresh_demand
+from lomara.core.jobs.members import count_member_boxes, get_member_minimum
+from lomara.core.rounds.reopening import (
+    SumGroup,
+    append_updates,
+    find_empty_boxes,
+    get_boxes,
+    rebuild_round,
+)
+from lomara.core.rounds.sealing import advance_round
+from lomara.core.state import ClusterState, Job, Mean, Round, SiteMeans
+from lomara.core.tasks.changes import apply_due_changes
+
+
+def send_part(state: ClusterState, job: Job) -> None:
+    """Send the job's sealed round, unless that is done or its sums have yet to be compacted."""
+    sealed = job.sealed_round
+    if sealed is None or sealed.is_sent or len(sealed.sums) > 1:
+        return
+    sealed.is_sent = True
+    part = RoundPart(
+        tasks=[(name, state.tasks[name].id) for name in job.tasks],
+        serial=sealed.serial,
+        sums=sealed.sums,
+        blobs=[get_blob(state, item.blob_id) for item in sealed.sums],
+        entries=sealed.entries,
+        total_weight=sealed.total_weight,
+        min_box_count=sealed.min_box_count,
+        metrics=sealed.metrics,
+        site_metrics=sealed.site_metrics,
+        affinity_total=sealed.affinity_total,
+        affinity_count=sealed.affinity_count,
+        mean_patch_count=job.mean_patch_count,
+    )
+    send_to_root(state, part)
+
+
+def add_part(context: Context, cell: int, part: RoundPart) -> None:
+    """Append the part to each round that awaits it. That of a reopened round is sent again."""
+    state = context.state
+    for name in dict.fromkeys(task.job for task in state.find_tasks(part.tasks)):
+        job = state.jobs[name]
+        sealed = job.sealed_round
+        if sealed is None or sealed.serial != part.serial or cell not in sealed.awaited_cells:
+            continue
+        for blob in part.blobs:
+            add_remote_blob(state, blob)
+        sealed.duplicate_count += len(sealed.boxes & get_boxes(part.entries))
+        append_updates(sealed, SumGroup(part.sums, part.entries, part.total_weight))
+        sealed.min_box_count = max(sealed.min_box_count, part.min_box_count)
+        _add_metrics(job, sealed, part)
+        if part.entries:  # It sets the size of the round's patch.
+            change = part.mean_patch_count - job.mean_patch_count
+            job.mean_patch_count += change * len(part.entries) / len(sealed.entries)
+        sealed.awaited_cells = tuple(other for other in sealed.awaited_cells if other != cell)
+        if not sealed.awaited_cells:
+            _check_minimum(context, job, sealed)
+
+
+def _add_metrics(job: Job, sealed: Round, part: RoundPart) -> None:
+    for name in job.tasks:
+        if name in part.metrics:
+            _add_means(sealed.metrics.setdefault(name, {}), part.metrics[name])
+        for site, added in part.site_metrics.get(name, {}).items():
+            # A site that has moved during the round is in two parts.
+            total = sealed.site_metrics.setdefault(name, {}).setdefault(site, SiteMeans({}))
+            total.report_count += added.report_count
+            _add_means(total.means, added.means)
+    if part.affinity_count and len(part.tasks) == len(job.tasks):
+        size = len(job.tasks)
+        totals = sealed.affinity_total or [[0.0] * size for _ in range(size)]
+        sealed.affinity_total = [
+            [total + value for total, value in zip(total_row, row, strict=True)]
+            for total_row, row in zip(totals, part.affinity_total, strict=True)
+        ]
+        sealed.affinity_count += part.affinity_count
+
+
+def _add_means(totals: dict[str, Mean], added: dict[str, Mean]) -> None:
+    for name, mean in added.items():
+        total = totals.setdefault(name, Mean())
+        total.total += mean.total
+        total.weight += mean.weight
+        total.non_finite_count += mean.non_finite_count
+
+
+def _check_minimum(context: Context, job: Job, sealed: Round) -> None:
+    """Reopen a complete round that lacks its minimum.
+
+    A cell may have acknowledged an update of a site with a greater min_boxes after its last count,
+    and a box whose site has moved may be in the counts of two cells.
+    """
+    state = context.state
+    duplicate_count, sealed.duplicate_count = sealed.duplicate_count, 0
+    find_empty_boxes(sealed, job.tasks)
+    if all(
+        count_member_boxes(sealed, name) >= get_member_minimum(state, sealed, name)
+        for name in job.tasks
+    ):
+        return
+    rebuild_round(context, job, Reopening(job.open_round.serial + 1))
+    job.open_round.duplicate_count = duplicate_count
+    apply_due_changes(context, job)
+    refresh_demand(context, job, changed=True)
+    advance_round(context, job)

@@ -1,0 +1,123 @@
+"""Replacing a job's sealed and open rounds with one open round, which needs the minimum again."""
+
+from collections.abc import Container, Iterable
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from lomara.core.blobs import release_blob
+from lomara.core.cells.state import PendingSum, Reopening
+from lomara.core.context import Context
+from lomara.core.jobs.demand import get_latest_version
+from lomara.core.jobs.inputs import list_pending_rounds
+from lomara.core.leases.lifecycle import get_job_leases, revoke_lease
+from lomara.core.rounds.sealing import create_round
+from lomara.core.rounds.staleness import decrement_staleness
+from lomara.core.state import ClusterState, Job, ManifestEntry, Round, Sum
+from lomara.core.updates.empty import readmit_refused_boxes
+from lomara.protocol.values import parse_lease_id
+
+
+class SumGroup(NamedTuple):
+    """Sums that can be kept or discarded independently of the round's others."""
+
+    sums: list[Sum]
+    entries: list[ManifestEntry]
+    weight: float
+
+    def has_any_blob(self, blob_ids: Container[str]) -> bool:
+        return any(item.blob_id in blob_ids for item in self.sums)
+
+
+def list_sum_groups(job: Job) -> list[SumGroup]:
+    """Return one group for each pending sum. A round's entries are in the order of its sums."""
+    groups = []
+    for pending in list_pending_rounds(job):
+        # The sums that an earlier release stored have no update_count. They precede the others,
+        # and form one group.
+        counted_sums = [item for item in pending.sums if item.update_count]
+        start_index = len(pending.entries) - sum(item.update_count for item in counted_sums)
+        if other_sums := [item for item in pending.sums if not item.update_count]:
+            weight = pending.total_weight - sum(item.weight for item in counted_sums)
+            groups.append(SumGroup(other_sums, pending.entries[:start_index], weight))
+        for item in counted_sums:
+            end_index = start_index + item.update_count
+            groups.append(SumGroup([item], pending.entries[start_index:end_index], item.weight))
+            start_index = end_index
+    return groups
+
+
+def list_own_sums(state: ClusterState, job: Job) -> list[PendingSum]:
+    """Describe each group of this cell by one of its blobs, an unreadable one if it has any."""
+    items = []
+    for group in list_sum_groups(job):
+        if not group.has_any_blob(state.remote_blobs):
+            blob_ids = [item.blob_id for item in group.sums]
+            lost_ids = [key for key in blob_ids if key in state.unreadable_blob_ids]
+            leases = [entry.lease for entry in group.entries]
+            items.append(PendingSum((lost_ids or blob_ids)[0], leases, bool(lost_ids)))
+    return items
+
+
+def get_boxes(entries: Iterable[ManifestEntry]) -> set[str]:
+    return {parse_lease_id(entry.lease)[0] for entry in entries}
+
+
+def append_updates(target: Round, group: SumGroup) -> None:
+    for item in group.sums:
+        start_index = target.sums[-1].end_index if target.sums else 0
+        end_index = start_index + item.end_index - item.start_index
+        target.sums.append(replace(item, start_index=start_index, end_index=end_index))
+    target.entries += group.entries
+    target.boxes |= get_boxes(group.entries)
+    target.total_weight += group.weight
+
+
+def find_empty_boxes(target: Round, task_names: Iterable[str]) -> None:
+    """Recompute target.empty_boxes from its entries."""
+    target.empty_boxes = {}
+    if any(entry.members for entry in target.entries):
+        for name in task_names:
+            entries = (entry for entry in target.entries if entry.get_member_weight(name))
+            if empty_boxes := target.boxes - get_boxes(entries):
+                target.empty_boxes[name] = empty_boxes
+
+
+def revoke_lost_leases(context: Context, job: Job, *, is_rollback: bool) -> None:
+    """Revoke the leases that cannot download, and after a rollback all that train."""
+    for lease in get_job_leases(context.state, job):
+        if (is_rollback and lease.train) or lease.model_id in context.state.unreadable_blob_ids:
+            revoke_lease(context, lease)
+
+
+def rebuild_round(context: Context, job: Job, reopening: Reopening) -> None:
+    """The caller notifies the observer.
+
+    The round's ID is new, so no worker uses a subtotal or reports a result of the previous sums.
+    """
+    state, previous_rounds = context.state, list_pending_rounds(job)
+    readmit_refused_boxes(job)
+    if job.sealed_round is not None:
+        decrement_staleness(job.open_round)
+    rebuilt, latest_version = create_round(state), get_latest_version(state, job)
+    for group in list_sum_groups(job):
+        if reopening.is_rollback or group.has_any_blob(reopening.discarded_blob_ids):
+            # The boxes of the discarded updates may train again.
+            job.contributors -= get_boxes(
+                entry for entry in group.entries if entry.base_version == latest_version
+            )
+        elif not group.has_any_blob(state.remote_blobs):  # Another cell keeps its own part.
+            append_updates(rebuilt, group)
+            continue
+        for item in group.sums:
+            release_blob(context, item.blob_id)
+    # A migrated outlier has an entry, but its box may not count toward the minimum.
+    rebuilt.boxes &= {box for pending in previous_rounds for box in pending.boxes}
+    find_empty_boxes(rebuilt, job.tasks)
+    if rebuilt.entries or (state.active_cells and not reopening.is_rollback):
+        rebuilt.open_time = previous_rounds[0].open_time
+    if rebuilt.entries:
+        rebuilt.min_box_count = max(item.min_box_count for item in previous_rounds)
+    rebuilt.serial = reopening.serial
+    job.sealed_round, job.open_round = None, rebuilt
+    job.reopening, job.remote_sums = reopening, ()

@@ -1,0 +1,1 @@
+"""What the leaders of the root and of the other cells decide about each other."""

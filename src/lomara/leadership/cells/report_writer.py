@@ -1,0 +1,56 @@
+"""What the leader of a cell other than the root reports, and what it last reported."""
+
+from typing import TypeVar
+
+from lomara.core.state import ClusterState
+from lomara.leadership.cells.frames import CellReports, JobReport, NormReport
+from lomara.leadership.cells.reports import JobReporter, create_job_report, create_norm_report
+from lomara.protocol.cells import ROOT_CELL
+from lomara.scheduling.division import sample_fleet
+from lomara.scheduling.requirements import FleetSnapshot
+from lomara.scheduling.scheduler import Scheduler
+
+Report = TypeVar("Report")
+
+
+class ReportWriter:
+    """Lasts as long as one link to the root."""
+
+    def __init__(self, state: ClusterState) -> None:
+        self._state = state
+        self.reporter = JobReporter(state)
+        self._jobs: dict[str, JobReport] = {}
+        self._norms: dict[str, NormReport] = {}
+        self._fleet: FleetSnapshot | None = None
+
+    def create_reports(
+        self, scheduler: Scheduler | None, complete_jobs: set[str]
+    ) -> CellReports | None:
+        """Return None if no scan is due."""
+        state = self._state
+        if not self.reporter.start_scan():
+            return None
+        jobs = {
+            job.name: create_job_report(scheduler, state, job, job.name in complete_jobs)
+            for job in self.reporter.iterate_due_jobs()
+        }
+        norms = {job.name: create_norm_report(job) for job in self.reporter.iterate_due_samples()}
+        reports = CellReports(
+            applied_sequence=state.peers[ROOT_CELL].applied_sequence,
+            usable_slot_count=scheduler.planner.count_usable_slots() if scheduler else 0.0,
+            jobs=self._select_changes(self._jobs, jobs),
+            norms=self._select_changes(self._norms, norms),
+        )
+        # The planner takes a new snapshot whenever the fleet has changed enough to solve again.
+        if scheduler and (fleet := scheduler.planner.supply_table.fleet) is not self._fleet:
+            self._fleet, reports.fleet = fleet, sample_fleet(fleet)
+        return reports
+
+    def _select_changes(
+        self, sent: dict[str, Report], current: dict[str, Report]
+    ) -> dict[str, Report]:
+        for name in sent.keys() - self._state.jobs.keys():
+            del sent[name]
+        changes = {name: report for name, report in current.items() if sent.get(name) != report}
+        sent.update(changes)
+        return changes

@@ -1,0 +1,168 @@
+"""Describing this cell's rounds, boxes and norms, as often as the root needs them."""
+
+import math
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from lomara.core.cells.state import RoundCount
+from lomara.core.jobs.inputs import find_unreadable_inputs
+from lomara.core.leases.shared import must_await_shared_lease
+from lomara.core.rounds.reopening import list_own_sums
+from lomara.core.rounds.sealing import is_update_expected, iterate_last_round_leases
+from lomara.core.state import ClusterState, Job
+from lomara.core.updates.norm_sample import hash_box_name
+from lomara.core.updates.unacknowledged import find_uploaded_boxes
+from lomara.leadership.cells.frames import JobReport, JobSupply, NormReport
+from lomara.scheduling.jobs import JobState
+from lomara.scheduling.scheduler import Scheduler
+
+# Real seconds between two reports of a job, unless its seal may depend on them.
+REPORT_INTERVAL_SECONDS = 1.0
+REPORTS_PER_ROUND = 20  # At least.
+# A scan of the jobs follows the last one by this many real seconds for each job.
+SCAN_SECONDS_PER_JOB = 0.0005
+# Real seconds between two reports of a job's norms, and while a box may be waiting for the median.
+NORM_INTERVAL_SECONDS = 10.0
+URGENT_NORM_INTERVAL_SECONDS = 0.5
+MAX_REPORTED_NORM_COUNT = 64
+
+
+@dataclass(slots=True)
+class _Schedule:
+    job: Job
+    revision: int = -1
+    delayed_end_time: float = 0.0
+    report_time: float = -math.inf
+    norm_time: float = -math.inf
+
+
+class JobReporter:
+    """Decides which jobs are due for a report. A new one finds all of them due."""
+
+    def __init__(self, state: ClusterState) -> None:
+        self._state = state
+        self._schedules: dict[str, _Schedule] = {}
+        self._next_scan_time = -math.inf
+
+    def request_scan(self) -> None:
+        self._next_scan_time = -math.inf
+
+    def start_scan(self) -> bool:
+        """Return False if the last scan is too recent."""
+        state = self._state
+        if state.time < self._next_scan_time:
+            return False
+        self._next_scan_time = state.get_time_after(SCAN_SECONDS_PER_JOB * len(state.jobs))
+        previous, self._schedules = self._schedules, {}
+        for name, job in state.jobs.items():
+            schedule = previous.get(name)
+            self._schedules[name] = schedule if schedule and schedule.job is job else _Schedule(job)
+        return True
+
+    def request_report(self, job_name: str) -> None:
+        if schedule := self._schedules.get(job_name):
+            schedule.report_time = -math.inf
+
+    def iterate_due_jobs(self) -> Iterator[Job]:
+        state = self._state
+        max_interval = state.clock.to_cluster_seconds(REPORT_INTERVAL_SECONDS)
+        for schedule in self._schedules.values():
+            job = schedule.job
+            spec, current = job.spec, job.open_round
+            interval = min(max_interval, spec.round_seconds / REPORTS_PER_ROUND)
+            if (
+                state.time >= schedule.report_time + interval
+                or state.time >= current.open_time + spec.round_seconds - interval
+                or (job.revision, current.delayed_end_time)
+                != (schedule.revision, schedule.delayed_end_time)
+                or spec.target_updates
+                or spec.max_leases
+            ):
+                schedule.revision, schedule.report_time = job.revision, state.time
+                schedule.delayed_end_time = current.delayed_end_time
+                yield job
+
+    def iterate_due_samples(self) -> Iterator[Job]:
+        """Yield the jobs whose norms are due. A private task has none."""
+        state = self._state
+        max_interval = state.clock.to_cluster_seconds(NORM_INTERVAL_SECONDS)
+        urgent_interval = state.clock.to_cluster_seconds(URGENT_NORM_INTERVAL_SECONDS)
+        for schedule in self._schedules.values():
+            job = schedule.job
+            interval = min(max_interval, job.spec.round_seconds / 2)
+            if job.norm_rejections or job.norms.median_norm is None:
+                interval = min(interval, urgent_interval)
+            if job.spec.privacy is None and state.time >= schedule.norm_time + interval:
+                schedule.norm_time = state.time
+                yield job
+
+
+def create_job_report(
+    scheduler: Scheduler | None, state: ClusterState, job: Job, is_complete: bool
+) -> JobReport:
+    """Without a scheduler, which has failed, the rounds still end."""
+    report = JobReport(_count_round(state, job), None)
+    report.count.is_complete = is_complete
+    running_count = state.tasks[job.tasks[0]].running_count
+    if job.spec.max_leases:
+        report.reserved_lease_count = max(job.quota.max_leases if job.quota else 0, running_count)
+    if scheduler is None:
+        return report
+    planned = scheduler.jobs[job.name]
+    report.count.available_count = planned.count_available_boxes()
+    if job.spec.max_leases:
+        unused_count = planned.supply.box_count - len(job.contributors) - len(job.leases)
+        report.usable_lease_count = running_count + len(job.pending_evaluations)
+        if planned.is_pending and planned.has_rounds:
+            report.usable_lease_count += max(unused_count, 0)
+    if planned.index >= 0 and scheduler.planner.has_entitlements:
+        report.supply = _measure_supply(scheduler, planned)
+    return report
+
+
+def _measure_supply(scheduler: Scheduler, job: JobState) -> JobSupply:
+    supply, spec = job.supply, job.job.spec
+    slot_count = supply.slot_count * scheduler.planner.get_scale(job)
+    if spec.max_leases:
+        duty = min(1.0, supply.lease_seconds / spec.round_seconds)
+        slot_count = supply.box_count * duty * supply.slots_per_lease
+    offering_count = float(scheduler.fleet.offering_counts[job.index])
+    return JobSupply(slot_count, supply.box_count, offering_count)
+
+
+def _count_round(state: ClusterState, job: Job) -> RoundCount:
+    current, abort_seconds = job.open_round, job.spec.abort_seconds
+    count = RoundCount(
+        revision=job.revision,
+        box_count=len(current.boxes),
+        min_box_count=current.min_box_count,
+        empty_counts=dict.fromkeys(current.scarce_members, 0),
+        refused_count=len(current.refused_boxes - current.boxes),
+        held_count=len(job.leases) - state.tasks[job.tasks[0]].running_count,
+        delayed_seconds=current.delayed_seconds,
+        expects_updates=any(is_update_expected(state, job, name) for name in job.leases),
+        expects_last_updates=next(iterate_last_round_leases(state, job), None) is not None,
+        awaits_shared_lease=must_await_shared_lease(state, job),
+    )
+    count.empty_counts |= {name: len(boxes) for name, boxes in current.empty_boxes.items() if boxes}
+    report_time = state.get_time_after(2 * REPORT_INTERVAL_SECONDS)
+    if abort_seconds and report_time >= current.open_time + abort_seconds:
+        count.uploaded_count = len(find_uploaded_boxes(state, job) - current.boxes)
+    if not state.is_root and (job.is_stalled or find_unreadable_inputs(state, job)):
+        count.pending_sums = tuple(list_own_sums(state, job))
+    return count
+
+
+def create_norm_report(job: Job) -> NormReport:
+    """The boxes with the least hashes are a sample of the same kind, only smaller."""
+    norms = job.norms
+    names, fraction = list(norms.boxes), norms.fraction
+    if len(names) > MAX_REPORTED_NORM_COUNT:
+        names.sort(key=hash_box_name)
+        fraction = hash_box_name(names[MAX_REPORTED_NORM_COUNT])
+        del names[MAX_REPORTED_NORM_COUNT:]
+    # Without its version, a box's value changes only with its reports.
+    boxes = {name: replace(norms.boxes[name], version=0) for name in names}
+    return NormReport(job.task_ids, fraction, boxes)

@@ -1,0 +1,234 @@
+"""The entitlements of a fleet that several cells own, and each cell's part of them.
+
+A cell that solved for its own boxes alone would give a task at few sites far too little. So the
+root solves for a sample of all boxes, and divides each result. See journal/cells.md.
+"""
+
+import logging
+from collections import Counter
+from collections.abc import Sequence
+
+import numpy as np
+from numpy.typing import NDArray
+
+from lomara.core.state import ClusterState
+from lomara.protocol.box import Capacity
+from lomara.protocol.cells import ROOT_CELL
+from lomara.protocol.values import Record
+from lomara.scheduling.drf import FloatArray
+from lomara.scheduling.jobs import JobState
+from lomara.scheduling.planner import Planner
+from lomara.scheduling.requirements import FleetSnapshot
+from lomara.scheduling.scheduler import Scheduler
+
+# A cell's sample has about this many of the boxes that hold each dataset, or all of them.
+SAMPLE_SIZE_PER_DATASET = 1000
+MERGE_SECONDS = 1.0  # The least cluster time between two merges of the samples.
+FITTING_ITERATION_COUNT = 50
+_EPSILON = 1e-9
+
+logger = logging.getLogger(__name__)
+
+
+class FleetSample(Record):
+    """Some of a cell's online boxes. The other lists have one item for each."""
+
+    groups: list[Capacity]
+    group_indices: list[int]
+    uplinks: list[float]
+    downlinks: list[float]
+    weights: list[float]  # The number of boxes that it stands for.
+
+
+def sample_fleet(fleet: FleetSnapshot) -> FleetSample:
+    """Sample systematically, by group and uplink, so that equal boxes get their exact part."""
+    group_sizes = np.bincount(fleet.group_indices, minlength=len(fleet.groups)).tolist()
+    holder_counts: Counter[str] = Counter()
+    for group, size in zip(fleet.groups, group_sizes, strict=True):
+        holder_counts.update(dict.fromkeys(group.datasets, size))
+    rarest_counts = np.array(
+        [min((holder_counts[x] for x in group.datasets), default=np.inf) for group in fleet.groups]
+    )
+    group_probabilities = (SAMPLE_SIZE_PER_DATASET / rarest_counts.clip(1)).clip(max=1.0)
+    order = np.lexsort((fleet.uplinks, fleet.group_indices))
+    probabilities = group_probabilities[fleet.group_indices[order]]
+    is_sampled = np.diff(np.floor(np.cumsum(probabilities) + 0.5), prepend=0.0) > 0
+    indexes = order[is_sampled]
+    used_groups, group_indices = np.unique(fleet.group_indices[indexes], return_inverse=True)
+    return FleetSample(
+        [fleet.groups[index] for index in used_groups.tolist()],
+        group_indices.tolist(),
+        fleet.uplinks[indexes].tolist(),
+        fleet.downlinks[indexes].tolist(),
+        (1 / probabilities[is_sampled]).tolist(),
+    )
+
+
+class SampledFleet:
+    """The samples of all cells, in the form in which a Planner reads a fleet."""
+
+    def __init__(self) -> None:
+        self.jobs: Sequence[JobState] = []
+        self.change_count = 0
+        self.offering_counts: FloatArray = np.zeros(0)
+        self._samples: dict[int, FleetSample] = {}
+        self._snapshot = self._merge_samples()
+
+    def take_snapshot(self) -> FleetSnapshot:
+        return self._snapshot
+
+    def set_samples(self, samples: dict[int, FleetSample]) -> None:
+        self._samples = samples
+        # Every box may have changed.
+        self.change_count += 1 + len(self._snapshot.uplinks)
+        self._snapshot = self._merge_samples()
+        self.set_jobs(self.jobs)
+
+    def set_jobs(self, jobs: Sequence[JobState]) -> None:
+        fleet, self.jobs = self._snapshot, jobs
+        sizes = np.bincount(fleet.group_indices, fleet.get_weights(), len(fleet.groups))
+        self.offering_counts = np.zeros(len(jobs))
+        for index, job in enumerate(jobs):
+            is_large = [job.compute_units <= group.compute_units for group in fleet.groups]
+            is_offered = job.requirements.find_offering_groups(fleet) & np.array(is_large, bool)
+            self.offering_counts[index] = sizes @ is_offered
+
+    def _merge_samples(self) -> FleetSnapshot:
+        samples = list(self._samples.values())
+        groups: dict[Capacity, int] = {}
+        indices: list[int] = []
+        for sample in samples:
+            merged_indices = [groups.setdefault(group, len(groups)) for group in sample.groups]
+            indices += map(merged_indices.__getitem__, sample.group_indices)
+        group_indices = np.array(indices, dtype=np.intp)
+        return FleetSnapshot(
+            self.change_count,
+            list(groups),
+            group_indices,
+            np.array([group.slot_count for group in groups], dtype=float)[group_indices],
+            np.array([group.compute_units for group in groups], dtype=float)[group_indices],
+            np.concatenate([[], *(sample.uplinks for sample in samples)]),
+            np.concatenate([[], *(sample.downlinks for sample in samples)]),
+            np.concatenate([[], *(sample.weights for sample in samples)]),
+        )
+
+
+class ClusterPlanner:
+    """Solves the root's jobs for the boxes of all cells. Only the root's leader has the samples."""
+
+    def __init__(self, state: ClusterState) -> None:
+        self._state = state
+        self.fleet = SampledFleet()
+        self.planner = Planner(state, self.fleet, _log_solver_failure)
+        self._samples: dict[int, FleetSample] = {}
+        self._has_new_sample = False
+        self._next_merge_time = 0.0
+        self._own_snapshot: FleetSnapshot | None = None
+        self._source_jobs: object = None  # The scheduler's list, which each change replaces.
+        self._jobs: dict[str, JobState] = {}
+
+    def set_sample(self, cell: int, sample: FleetSample) -> None:
+        self._samples[cell], self._has_new_sample = sample, True
+
+    def advance(self, scheduler: Scheduler) -> None:
+        """Follow the root's own scheduler, and take one step of the solution."""
+        state = self._state
+        if (snapshot := scheduler.planner.supply_table.fleet) is not self._own_snapshot:
+            self._own_snapshot = snapshot
+            self.set_sample(ROOT_CELL, sample_fleet(snapshot))
+        if not self._samples.keys() >= set(state.active_cells):
+            return
+        are_jobs_changed = scheduler.fleet.jobs is not self._source_jobs
+        if are_jobs_changed:
+            self._source_jobs = scheduler.fleet.jobs
+            self._copy_jobs(scheduler)
+        is_merge_due = self._has_new_sample and state.time >= self._next_merge_time
+        if is_merge_due:
+            self._has_new_sample, self._next_merge_time = False, state.time + MERGE_SECONDS
+            self.fleet.set_samples(dict(self._samples))
+        if are_jobs_changed:
+            self.planner.restart()
+        elif self.planner.has_entitlements:
+            self.planner.check_drift()
+        self.planner.advance_solver()
+
+    def _copy_jobs(self, scheduler: Scheduler) -> None:
+        """A Planner writes each job's supply, so it gets copies."""
+        self._jobs = {}
+        for source in scheduler.fleet.jobs:
+            job = self._jobs[source.job.name] = JobState(source.job, self._state.time)
+            job.index, job.requirements = len(self._jobs) - 1, source.requirements
+            job.is_pending, job.is_waiting = source.is_pending, source.is_waiting
+        self.fleet.set_jobs(list(self._jobs.values()))
+
+    def take_change(self) -> bool:
+        """Return whether the entitlements have changed since the last call."""
+        has_changes, self.planner.has_changes = self.planner.has_changes, False
+        return has_changes
+
+    def list_planned_jobs(self) -> list[str]:
+        if not self.planner.has_entitlements:
+            return []
+        return [name for name, job in self._jobs.items() if self._state.jobs.get(name) is job.job]
+
+    def get_entitlement(self, job_name: str, offering_count: float) -> float:
+        """Return the job's slots, now that offering_count online boxes offer it."""
+        job = self._jobs[job_name]
+        slot_count = sum(self.planner.slot_counts[name] for name in job.job.tasks)
+        if job.job.spec.max_leases:
+            return slot_count
+        return slot_count * offering_count / self.planner.get_solved_box_count(job)
+
+
+def _log_solver_failure(error: Exception) -> None:
+    logger.error("the entitlement of all cells has no solution; it is estimated", exc_info=error)
+
+
+def divide_entitlements(
+    entitlements: FloatArray, supplies: FloatArray, usable_slot_counts: FloatArray
+) -> FloatArray:
+    """Return the slots by [job, cell], by iterative proportional fitting.
+
+    Each row adds up to its job's entitlement. As far as that allows, an item stays within
+    `supplies`, which the job could use there alone, and a column within the cell's usable slots.
+    """
+    excess = entitlements.sum() / max(usable_slot_counts.sum(), _EPSILON)
+    capacities = usable_slot_counts * max(1.0, excess)
+    job_factors, cell_factors = np.ones((len(entitlements), 1)), np.ones(len(capacities))
+
+    def compute_slot_counts() -> FloatArray:
+        return supplies * np.minimum(job_factors * cell_factors, 1.0)
+
+    for _ in range(FITTING_ITERATION_COUNT):
+        job_factors[:, 0] *= entitlements / compute_slot_counts().sum(axis=1).clip(_EPSILON)
+        job_factors.clip(max=1 / _EPSILON, out=job_factors)
+        cell_factors *= capacities / compute_slot_counts().sum(axis=0).clip(_EPSILON)
+        cell_factors.clip(_EPSILON, 1.0, out=cell_factors)
+    slot_counts = compute_slot_counts()
+    scales: FloatArray = entitlements / slot_counts.sum(axis=1).clip(_EPSILON)
+    return slot_counts * scales[:, None]
+
+
+def apportion_count(
+    count: int, weights: FloatArray, max_counts: NDArray[np.number], rotation: float
+) -> list[int]:
+    """Divide `count` by weight, and exceed max_counts only by what all of them leave.
+
+    Over rotations that cover [0, 1) evenly, each item's mean is its exact part.
+    """
+    weights = weights + _EPSILON
+    limits = max_counts.astype(float)
+    if limits.sum() <= count:
+        parts = limits + (count - limits.sum()) * weights / weights.sum()
+    else:
+        parts, is_open = np.zeros(len(weights)), np.ones(len(weights), dtype=bool)
+        while True:
+            remaining_count = count - parts[~is_open].sum()
+            parts[is_open] = remaining_count * weights[is_open] / weights[is_open].sum()
+            is_over = parts > limits
+            if not is_over.any():
+                break
+            parts[is_over], is_open[is_over] = limits[is_over], False
+    ends = np.floor(np.cumsum(parts).round(6) + rotation).astype(int)
+    counts: list[int] = np.diff(ends, prepend=0).tolist()
+    return counts
