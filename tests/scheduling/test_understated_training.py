@@ -17,10 +17,10 @@ OVERSTATED_MISS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="
 class FixedDurationSimulator(Simulator):
     """Every lease trains for TRAIN_SECONDS, whatever its task declares."""
 
-    def _deliver(self, order):
+    def _deliver(self, cell, order):
         if isinstance(order, GrantLeases):
             order = replace(order, terms=replace(order.terms, train_seconds=TRAIN_SECONDS))
-        super()._deliver(order)
+        super()._deliver(cell, order)
 
 
 @pytest.mark.parametrize("declared_seconds", [TRAIN_SECONDS, 30])

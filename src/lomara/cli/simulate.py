@@ -21,6 +21,7 @@ from lomara.cli.reporting import (
     finish_run,
     require_writable,
 )
+from lomara.protocol.cells import MAX_CELL_COUNT
 
 
 def simulate_workload(
@@ -30,6 +31,10 @@ def simulate_workload(
     time_scale: TimeScaleOption = 1.0,
     gateways: GatewaysOption = False,
     hold_seconds: HoldOption = None,
+    cells: Annotated[
+        int,
+        typer.Option(min=1, max=MAX_CELL_COUNT, help="Logs and leaders, which divide the sites."),
+    ] = 1,
     server_spool_gb: Annotated[
         float | None, typer.Option(help="The spool of all servers together. Default: no limit.")
     ] = None,
@@ -62,7 +67,9 @@ def simulate_workload(
     require_writable(report_path, history_path)
     gc.disable()  # The history is millions of objects without cycles.
     with use_huge_pages():
-        simulator = Simulator(workload, scale, servers=servers, gateway_hold_seconds=hold_seconds)
+        simulator = Simulator(
+            workload, scale, servers=servers, gateway_hold_seconds=hold_seconds, cell_count=cells
+        )
         events = simulator.run()
     for resource, seconds in simulator.limited_seconds.items():
         print_warning(f"The servers limited the fleet by {resource} for {seconds:.0f} s.")

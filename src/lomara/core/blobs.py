@@ -77,6 +77,8 @@ def release_blob(context: Context, blob_id: str | None) -> None:
         del state.remote_blobs[blob_id]
         state.unreadable_blob_ids.discard(blob_id)
         context.released_remote_ids.append(blob_id)
+        if state.is_root:  # The order deletes no other cell's file, but drops the round's subtotal.
+            context.deleted_blob_ids.append(blob_id)
 
 
 def discard_blobs(context: Context, blobs: Iterable[Blob]) -> None:

@@ -9,6 +9,7 @@ from collections import Counter
 from collections.abc import Sequence
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from lomara.core.state import ClusterState
@@ -33,7 +34,7 @@ logger = logging.getLogger(__name__)
 class FleetSample(Record):
     """Some of a cell's online boxes. The other lists have one item for each."""
 
-    groups: list[Capacity]
+    groups: list[Capacity]  # Their link rates mean nothing.
     group_indices: list[int]
     uplinks: list[float]
     downlinks: list[float]
@@ -55,8 +56,9 @@ def sample_fleet(fleet: FleetSnapshot) -> FleetSample:
     is_sampled = np.diff(np.floor(np.cumsum(probabilities) + 0.5), prepend=0.0) > 0
     indexes = order[is_sampled]
     used_groups, group_indices = np.unique(fleet.group_indices[indexes], return_inverse=True)
+    groups = [fleet.groups[index] for index in used_groups.tolist()]
     return FleetSample(
-        [fleet.groups[index] for index in used_groups.tolist()],
+        [replace(group, uplink_mbps=1.0, downlink_mbps=1.0) for group in groups],
         group_indices.tolist(),
         fleet.uplinks[indexes].tolist(),
         fleet.downlinks[indexes].tolist(),

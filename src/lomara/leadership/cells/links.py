@@ -59,8 +59,8 @@ class CellLinks:
     def disconnect(self, peer: int) -> None:
         self._links.pop(peer, None)
 
-    def list_unlinked_cells(self) -> list[int]:
-        return [cell for cell in self._state.peers if cell not in self._links]
+    def is_linked(self, peer: int) -> bool:
+        return peer in self._links
 
     def get_positions(self) -> dict[int, int]:
         """Return the sequence of the last message to each peer."""

@@ -2,7 +2,9 @@
 
 import math
 from collections import defaultdict
+from collections.abc import Mapping
 from itertools import count
+from types import MappingProxyType
 
 from msgspec import Struct
 
@@ -83,6 +85,7 @@ class VirtualLease(Struct, gc=False):
 
 class VirtualBox:
     __slots__ = (
+        "centre",
         "connection",
         "home",
         "is_uplink_shared",
@@ -92,9 +95,10 @@ class VirtualBox:
         "uploaded_lease_ids",
     )
 
-    def __init__(self, spec: SimulatedBox, home: VirtualWorker | VirtualGateway) -> None:
+    def __init__(self, spec: SimulatedBox, centre: VirtualWorker) -> None:
         self.spec = spec
-        self.home = home  # It holds the box's control connection.
+        self.centre = centre  # Of its site's cell.
+        self.home: VirtualWorker | VirtualGateway = centre  # It holds the box's control connection.
         self.connection = 0  # 0 while it is offline.
         # An upload's rate depends on the other uploads.
         self.is_uplink_shared = bool(spec.throttles) or spec.capacity.borrows_uplink
@@ -110,12 +114,16 @@ class VirtualFleet:
         timeline: Timeline,
         worker: VirtualWorker,
         record: history.Recorder,
+        site_workers: Mapping[str, VirtualWorker] = MappingProxyType({}),
     ) -> None:
+        """`worker` serves the sites that site_workers does not list."""
         self._timeline = timeline
-        self._worker = worker
         self._record = record
         self._end_time = population.workload.duration_seconds
-        self._boxes = {spec.name: VirtualBox(spec, worker) for spec in population.create_boxes()}
+        self._boxes = {
+            spec.name: VirtualBox(spec, site_workers.get(spec.site, worker))
+            for spec in population.create_boxes()
+        }
         self._site_boxes: defaultdict[str, list[VirtualBox]] = defaultdict(list)
         self.gateways: dict[str, VirtualGateway] = {}  # By worker name.
         self._connection_ids = count(1)
@@ -189,7 +197,7 @@ class VirtualFleet:
             if gateway and gateway.is_running:
                 lease.route = (gateway, gateway.start_download(terms, order))
             else:
-                self._worker.egress_bytes += terms.model.size
+                box.centre.egress_bytes += terms.model.size
             self.running_count += 1
             self._schedule_event(lease)
 
@@ -219,9 +227,10 @@ class VirtualFleet:
 
     def leave_home(self, site: str, gateway: VirtualGateway) -> None:
         """Move a failed gateway's boxes to the centre. Their Hellos replace the lost releases."""
-        if self._site_boxes[site][0].home is gateway:
-            self._worker.reports += [item for item in gateway.reports if type(item) is BoxSent]
-            self.set_home(site, self._worker)
+        box = self._site_boxes[site][0]
+        if box.home is gateway:
+            box.centre.reports += [item for item in gateway.reports if type(item) is BoxSent]
+            self.set_home(site, box.centre)
 
     def restart_uploads(self, site: str, gateway: VirtualGateway) -> None:
         """Make the leases of a failed gateway upload to the centre, from the first byte."""
@@ -303,12 +312,12 @@ class VirtualFleet:
         if lease.route is not None:
             gateway, ticket = lease.route
             if outcome == "uploaded":
-                update = self._worker.create_update(lease.terms, lease.id, box.spec.sample_count)
+                update = box.centre.create_update(lease.terms, lease.id, box.spec.sample_count)
                 gateway.add_update(ticket, update)
             else:
                 gateway.forget_update(lease.id)
         elif outcome == "uploaded":
-            self._worker.add_upload(lease.terms, lease.id, box.spec.sample_count)
+            box.centre.add_upload(lease.terms, lease.id, box.spec.sample_count)
         if box.is_uplink_shared:
             self._share_uplink(box, time)
 

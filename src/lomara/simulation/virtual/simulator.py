@@ -5,17 +5,19 @@ from collections.abc import Callable
 
 from msgspec.structs import asdict, replace
 
-from lomara.core.commands import ChangeTask, SetWeight, SubmitTask
-from lomara.core.state import ClusterState, Round
+from lomara.core.commands import AddCell, AssignSite, ChangeTask, SetWeight, SubmitTask
+from lomara.core.jobs.inputs import list_pending_rounds
+from lomara.core.state import Round
 from lomara.leadership.controller import Controller
 from lomara.protocol import link
 from lomara.protocol.tasks import ModelInfo
 from lomara.simulation.population import Population
 from lomara.simulation.virtual.boxes import VirtualFleet
+from lomara.simulation.virtual.cells import VirtualCell, divide_sites, get_next_node
 from lomara.simulation.virtual.servers import ServerCapacity
 from lomara.simulation.virtual.sites import VirtualSites
 from lomara.simulation.virtual.timeline import Subject, Timeline
-from lomara.simulation.virtual.worker import COPY_COUNT, NODE_NAMES, WORKER_INFO, VirtualWorker
+from lomara.simulation.virtual.worker import VirtualWorker
 from lomara.simulation.workload import (
     Scale,
     WeightChange,
@@ -42,6 +44,7 @@ class Simulator:
         *,
         servers: ServerCapacity | None = None,
         gateway_hold_seconds: float | None = None,
+        cell_count: int = 1,
     ) -> None:
         """`workload` is already scaled; `scale` is for the record and the servers.
 
@@ -55,23 +58,26 @@ class Simulator:
         self._events: list[history.Event] = []
         self._record = self._events.append
         self.timeline = timeline = Timeline()
-        self._worker = VirtualWorker(workload, timeline)
+        servers = servers or ServerCapacity()
+        spool_bytes = servers.get_spool_bytes() // cell_count
+        credits = servers.create_credits(self._scale.time_scale * cell_count)
+        self.cells = [
+            VirtualCell(number, VirtualWorker(workload, timeline, number), spool_bytes, credits)
+            for number in range(cell_count)
+        ]
+        self._worker = self.cells[0].worker
         population = Population(workload)
-        self._fleet = VirtualFleet(population, timeline, self._worker, self._record)
+        site_cells = divide_sites(population.sites, cell_count)
+        self._add_cells(site_cells)
+        workers = {site: self.cells[number].worker for site, number in site_cells.items()}
+        self._fleet = VirtualFleet(population, timeline, self._worker, self._record, workers)
         self._sites: VirtualSites | None = None
         if gateway_hold_seconds is not None:
             self._sites = VirtualSites(
-                population, gateway_hold_seconds, timeline, self._worker, self._fleet, self._record
+                population, gateway_hold_seconds, timeline, workers, self._fleet, self._record
             )
-        self.controller = Controller(ClusterState(COPY_COUNT))
-        self.controller.start_epoch(1, NODE_NAMES[0])
-        servers = servers or ServerCapacity()
-        self._credits = servers.create_credits(self._scale.time_scale)
         # By the resource that limited the fleet.
         self.limited_seconds: defaultdict[str, float] = defaultdict(float)
-        info = replace(WORKER_INFO, spool_bytes=servers.get_spool_bytes())
-        self._session = self.controller.connect(link.LinkHello(info, None, 0.0))
-        self._sequence = 0
         self._outage_end_time = 0.0
         self._tenant_weights = workload.tenant_weights
         self._task_weights: dict[str, float] = {}  # Set before the task's submission.
@@ -90,6 +96,28 @@ class Simulator:
             if event.is_node_fault:
                 self._schedule(event.at_seconds, self._start_fault, event)
 
+    @property
+    def controller(self) -> Controller:
+        """The root's leader."""
+        return self.cells[0].controller
+
+    @controller.setter
+    def controller(self, controller: Controller) -> None:
+        self.cells[0].controller = controller
+
+    def _add_cells(self, site_cells: dict[str, int]) -> None:
+        root, *others = self.cells
+        for cell in others:
+            self.controller.apply(AddCell(cell.number))
+            root.connect(cell)
+        if others:
+            for site, number in site_cells.items():
+                self.controller.apply(AssignSite(site, number))
+            self.controller.take_output()
+            root.send_frames(self.cells)
+            for cell in others:  # Before its boxes connect.
+                cell.receive_frames()
+
     def _schedule(
         self, time: float, callback: Callable[[Subject, float], None], subject: Subject
     ) -> None:
@@ -98,7 +126,8 @@ class Simulator:
 
     def get_central_bytes(self) -> tuple[int, int]:
         """Return the centre's ingress and egress so far."""
-        return self._worker.ingress_bytes, self._worker.egress_bytes
+        workers = [cell.worker for cell in self.cells]
+        return sum(x.ingress_bytes for x in workers), sum(x.egress_bytes for x in workers)
 
     def run_until(self, time: float) -> None:
         self._run_tick()
@@ -108,50 +137,59 @@ class Simulator:
     def run(self) -> list[history.Event]:
         """Run to the workload's end, let the running leases finish, and return the history."""
         self.run_until(self._workload.duration_seconds)
+        ingress_bytes, egress_bytes = self.get_central_bytes()
         end = history.End(
             self._workload.duration_seconds,
-            central_ingress_bytes=self._worker.ingress_bytes,
-            central_egress_bytes=self._worker.egress_bytes,
+            central_ingress_bytes=ingress_bytes,
+            central_egress_bytes=egress_bytes,
             gateway_count=len(self._fleet.gateways),
             **asdict(self._scale),
         )
         for name, task in self.controller.state.tasks.items():
             if task.status == "running":  # No further grant may suspend a lease.
                 self.controller.apply(ChangeTask(name, "pause"))
-        while self._fleet.running_count or self._sealed_rounds or not self._are_sums_committed():
+        while not self._is_drained():
             self._run_tick()
         self._record(end)
-        state = self.controller.state
-        for name, task in state.tasks.items():
-            job = state.jobs[task.job]
-            rounds = filter(None, (job.sealed_round, job.open_round))
-            leases = [entry.lease for current in rounds for entry in current.entries]
-            self._record(history.Pending(self.timeline.now, name, leases))
+        for name in self.controller.state.tasks:
+            self._record(history.Pending(self.timeline.now, name, self._list_pending_leases(name)))
         return history.combine_histories([self._events])
 
-    def _are_sums_committed(self) -> bool:
-        return self._worker.is_idle and (self._sites is None or self._sites.is_idle)
+    def _list_pending_leases(self, task_name: str) -> list[str]:
+        states = [cell.controller.state for cell in self.cells]
+        jobs = [state.jobs[task.job] for state in states if (task := state.tasks.get(task_name))]
+        rounds = [pending for job in jobs for pending in list_pending_rounds(job)]
+        return [entry.lease for pending in rounds for entry in pending.entries]
+
+    def _is_drained(self) -> bool:
+        if self._fleet.running_count or self._sealed_rounds:
+            return False
+        if self._sites and not self._sites.is_idle:
+            return False
+        states = [cell.controller.state for cell in self.cells]
+        if len(states) > 1 and any(job.sealed_round for x in states for job in x.jobs.values()):
+            return False
+        return all(cell.worker.is_idle for cell in self.cells)
 
     def _run_tick(self) -> None:
         self.timeline.run_tick()
         if self.timeline.now < self._outage_end_time:
             return
-        controller, worker = self.controller, self._worker
-        if not (worker.reports or self._sites) and self.timeline.now % IDLE_PLAN_SECONDS:
-            return
+        has_input = self._worker.reports or self._sites or len(self.cells) > 1
+        if has_input or not self.timeline.now % IDLE_PLAN_SECONDS:
+            for cell in self.cells:
+                self._run_batch(cell)
+
+    def _run_batch(self, cell: VirtualCell) -> None:
+        controller = cell.controller
         if resource := controller.get_server_limit():
-            self.limited_seconds[resource] += self.timeline.now - controller.state.time
+            seconds = self.timeline.now - controller.state.time
+            self.limited_seconds[resource] += seconds / len(self.cells)
         controller.advance(self.timeline.now)
-        reports, worker.reports = worker.reports, []
-        self._sequence += bool(reports)
-        controller.receive(
-            WORKER_INFO.name,
-            self._session,
-            link.ReportFrame(self._sequence, reports, self._credits),
-        )
+        cell.receive_frames()
         if self._sites:
-            self._sites.send_frames(controller)
-        if self._sealed_rounds:
+            self._sites.send_frames(controller, cell.worker)
+        if self._sealed_rounds and controller.state.is_root:
             self._record_versions()
         controller.plan()
         # A real leader plans many times in one tick.
@@ -159,18 +197,20 @@ class Simulator:
             controller.plan()
         if error := controller.scheduler_guard.last_error:
             raise error
-        for worker_name, orders in controller.take_output()[1].items():
+        orders_by_worker = controller.take_output()[1]
+        cell.send_frames(self.cells)
+        for worker_name, orders in orders_by_worker.items():
             gateway = self._fleet.gateways.get(worker_name)
             if gateway is None or gateway.is_running:
                 for order in orders:
-                    self._deliver(order)
+                    self._deliver(cell, order)
                     if gateway:
                         gateway.handle_order(order)
                     elif type(order) is link.SumVerdict:
-                        worker.handle_verdict(order)
+                        cell.worker.handle_verdict(order)
 
-    def _deliver(self, order: link.Order) -> None:
-        jobs = self.controller.state.jobs
+    def _deliver(self, cell: VirtualCell, order: link.Order) -> None:
+        jobs = cell.controller.state.jobs
         if type(order) is link.GrantLeases:
             self._fleet.start_leases(order, jobs[order.terms.job].upload_bytes)
         elif type(order) is link.SendSlices:
@@ -183,15 +223,15 @@ class Simulator:
         elif type(order) is link.RevokeLease:
             self._fleet.revoke_lease(order.lease)
         elif type(order) is link.CompactSums:
-            self._worker.compact_sums(order)
+            cell.worker.compact_sums(order)
         elif type(order) is link.ComposeJob:
-            self._worker.compose_job(order, jobs[order.job].download_bytes)
+            cell.worker.compose_job(order, jobs[order.job].download_bytes)
         elif type(order) is link.AggregateRound:
             job = jobs[order.inputs.job]
             assert job.sealed_round is not None
             number = self.controller.state.tasks[job.tasks[0]].versions[-1].number + 1
             self._sealed_rounds[job.sealed_round.id] = (job.sealed_round, job.tasks, number)
-            self._worker.aggregate_round(order)
+            cell.worker.aggregate_round(order)
 
     def _record_versions(self) -> None:
         state = self.controller.state
@@ -249,10 +289,9 @@ class Simulator:
         return True
 
     def _start_fault(self, event: WorkloadEvent, time: float) -> None:
-        state = self.controller.state
-        successor = NODE_NAMES[(NODE_NAMES.index(state.leader) + 1) % len(NODE_NAMES)]
+        leader = self.controller.state.leader
         is_leader_hit = event.target in ("leader", "minority")
-        nodes = (state.leader if is_leader_hit else successor,)
+        nodes = (leader if is_leader_hit else get_next_node(leader),)
         self._record(history.FaultStart(time, event.action, nodes))
         end_time = min(event.end_seconds, self._workload.duration_seconds)
         # Only one node is ever cut off here: the next fault may make this one the leader again.
@@ -260,6 +299,10 @@ class Simulator:
         end_time = min([end_time, *(start for start in later if start > time)])
         self._record(history.FaultEnd(end_time, event.action, nodes))
         self._outage_end_time = self.timeline.now + OUTAGE_SECONDS
-        if is_leader_hit:
-            self.controller = Controller.load(self.controller.save())
-            self.controller.start_epoch(state.epoch + 1, successor)
+        root, *others = self.cells
+        failed = [cell for cell in self.cells if cell.controller.state.leader in nodes]
+        for cell in failed:
+            cell.fail_over()
+        for cell in others:
+            if root in failed or cell in failed:
+                root.connect(cell)

@@ -1,5 +1,6 @@
 """The gateways of a virtual run: their links to the controller, and their faults."""
 
+from collections.abc import Mapping
 from dataclasses import dataclass, field
 
 from lomara.core.updates.commit import GATEWAY_RESTART_SECONDS
@@ -46,13 +47,13 @@ class VirtualSites:
         population: Population,
         hold_seconds: float,
         timeline: Timeline,
-        centre: VirtualWorker,
+        centres: Mapping[str, VirtualWorker],
         fleet: VirtualFleet,
         record: history.Recorder,
     ) -> None:
         self._hold_seconds = hold_seconds
         self._timeline = timeline
-        self._centre = centre
+        self._centres = centres  # By site.
         self._fleet = fleet
         self._record = record
         self._end_time = population.workload.duration_seconds
@@ -70,11 +71,11 @@ class VirtualSites:
     def is_idle(self) -> bool:
         return not any(site.gateway.held for site in self._sites.values() if not site.fault_count)
 
-    def send_frames(self, controller: Controller) -> None:
+    def send_frames(self, controller: Controller, centre: VirtualWorker) -> None:
         now = self._timeline.now
         for site in self._sites.values():
             gateway = site.gateway
-            if site.fault_count:
+            if site.fault_count or self._centres[site.name] is not centre:
                 continue
             if site.session is None:
                 site.session = controller.connect(link.LinkHello(gateway.info, None, 0.0))
@@ -86,7 +87,8 @@ class VirtualSites:
                 controller.receive(gateway.info.name, site.session, frame)
 
     def _create_gateway(self, site_name: str) -> VirtualGateway:
-        gateway = VirtualGateway(site_name, self._hold_seconds, self._timeline, self._centre)
+        centre = self._centres[site_name]
+        gateway = VirtualGateway(site_name, self._hold_seconds, self._timeline, centre)
         self._fleet.gateways[gateway.info.name] = gateway
         return gateway
 
@@ -118,16 +120,18 @@ class VirtualSites:
         for item in gateway.held.values():
             ticket = item.ticket
             resend_time = time + self._fleet.get_upload_seconds(ticket) / RESEND_UPLINK_FRACTION
-            self._timeline.schedule(min(resend_time, ticket.deadline), self._resend_update, item)
+            subject = (self._centres[gateway.info.site], item)
+            self._timeline.schedule(min(resend_time, ticket.deadline), self._resend_update, subject)
 
-    def _resend_update(self, item: HeldUpdate, time: float) -> None:
+    def _resend_update(self, subject: tuple[VirtualWorker, HeldUpdate], time: float) -> None:
+        centre, item = subject
         ticket = item.ticket
         if time < ticket.deadline:
-            self._centre.add_update(ticket.job, ticket.model, item.update)
+            centre.add_update(ticket.job, ticket.model, item.update)
             return
-        self._centre.reports.append(link.BoxSent(Resolve(ticket.lease)))
+        centre.reports.append(link.BoxSent(Resolve(ticket.lease)))
         if time <= ticket.deadline + GATEWAY_RESTART_SECONDS:
-            self._timeline.schedule(time + RESOLVE_INTERVAL_SECONDS, self._resend_update, item)
+            self._timeline.schedule(time + RESOLVE_INTERVAL_SECONDS, self._resend_update, subject)
 
     def _end_fault(self, fault: _Fault, time: float) -> None:
         """A gateway always returns with a new session."""

@@ -2,6 +2,7 @@
 
 import math
 
+from lomara.protocol.cells import ROOT_CELL
 from lomara.protocol.link import (
     AggregateRound,
     CompactSums,
@@ -33,7 +34,7 @@ SumKey = tuple[str, str]  # Job name and base model ID.
 
 
 class VirtualWorker:
-    def __init__(self, workload: Workload, timeline: Timeline) -> None:
+    def __init__(self, workload: Workload, timeline: Timeline, cell: int = ROOT_CELL) -> None:
         self.reports: list[Report] = []  # Not yet delivered to the controller.
         # Between the centre and the sites. A download counts at its start, an upload at its end.
         self.ingress_bytes = self.egress_bytes = 0
@@ -41,7 +42,7 @@ class VirtualWorker:
         self._tasks = {task.name: task for task in workload.tasks}
         self._open_sums: dict[SumKey, list[Update]] = {}
         self._stored_sums: dict[str, SumStored] = {}  # Without a verdict, by blob ID.
-        self._blob_count = 0
+        self._blob_count = cell * 10**12  # No two cells have a blob ID in common.
 
     @property
     def is_idle(self) -> bool:

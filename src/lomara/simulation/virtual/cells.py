@@ -1,0 +1,63 @@
+"""One log of a virtual run: its leader, its worker, and its links to the other logs."""
+
+from msgspec.structs import replace
+
+from lomara.core.state import ClusterState
+from lomara.leadership.controller import Controller
+from lomara.protocol import link
+from lomara.simulation.virtual.worker import COPY_COUNT, NODE_NAMES, WORKER_INFO, VirtualWorker
+
+
+class VirtualCell:
+    """Every command commits at once."""
+
+    def __init__(
+        self, number: int, worker: VirtualWorker, spool_bytes: int, credits: link.Credits
+    ) -> None:
+        self.number = number
+        self.worker = worker
+        self.controller = Controller(ClusterState(COPY_COUNT, cell=number))
+        self.controller.start_epoch(1, NODE_NAMES[number % len(NODE_NAMES)])
+        info = replace(WORKER_INFO, spool_bytes=spool_bytes)
+        self._session = self.controller.connect(link.LinkHello(info, None, 0.0))
+        self._sequence = 0
+        self._credits = credits
+        self._inbox: list[tuple[int, bytes]] = []  # Frames in flight, with their senders.
+
+    def connect(self, other: "VirtualCell") -> None:
+        """Replace the link to a peer, which loses its frames in flight."""
+        for cell, peer in ((self, other), (other, self)):
+            cell._inbox = [item for item in cell._inbox if item[0] != peer.number]
+            cell.controller.cells.connect(peer.number)
+
+    def receive_frames(self) -> None:
+        reports, self.worker.reports = self.worker.reports, []
+        self._sequence += bool(reports)
+        frame = link.ReportFrame(self._sequence, reports, self._credits)
+        self.controller.receive(WORKER_INFO.name, self._session, frame)
+        frames, self._inbox = self._inbox, []
+        for sender, data in frames:
+            self.controller.cells.receive(sender, data)
+
+    def send_frames(self, cells: list["VirtualCell"]) -> None:
+        for number, data in self.controller.cells.take_frames().items():
+            cells[number]._inbox.append((self.number, data))
+
+    def fail_over(self) -> None:
+        """The next node leads. The caller connects it to its peers."""
+        state = self.controller.state
+        self.controller = Controller.load(self.controller.save())
+        self.controller.start_epoch(state.epoch + 1, get_next_node(state.leader))
+
+
+def get_next_node(node: str) -> str:
+    return NODE_NAMES[(NODE_NAMES.index(node) + 1) % len(NODE_NAMES)]
+
+
+def divide_sites(box_counts: dict[str, int], cell_count: int) -> dict[str, int]:
+    """Give each site, in order, to the cell with the fewest boxes."""
+    totals, cells = [0] * cell_count, {}
+    for site, box_count in box_counts.items():
+        cell = cells[site] = totals.index(min(totals))
+        totals[cell] += box_count
+    return cells
