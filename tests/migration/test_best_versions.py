@@ -42,7 +42,7 @@ def test_stored_versions_are_compared_on_new_results_that_no_mean_counts_twice()
     task, context = state.tasks["evaluated"], Context(state, StateObserver())
     best, latest = find_best_version(task), task.versions[-1]
     assert (best is not latest, latest.evaluation_count) == (True, 2)
-    refresh_panel(state, task, ())
+    refresh_panel(context, task, ())
     apply_retention(context, task)
 
     for version, loss in ((best, 7.0), (latest, 6.0)):

@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 
+from lomara.core.boxes.table import BoxTable
 from lomara.core.observer import StateObserver
 from lomara.core.state import Box, ClusterState, Job
 from lomara.protocol.link import Order
@@ -17,6 +18,7 @@ class Context:
         # By cancelled job: the boxes whose updates were expected at its last scan. This cache
         # changes no result, so replicas need not agree on it.
         self.expected_boxes: dict[str, list[str]] = {}
+        self.box_table = BoxTable(state)
         # With several cells, what the present command has to tell them.
         self.changed_jobs: dict[str, None] = {}  # By name.
         self.deleted_tasks: list[str] = []

@@ -88,7 +88,7 @@ def plant_over_lease():
 
     original = sites.set_declared_capacity
 
-    def set_larger_capacity(state, box, declared):
+    def set_larger_capacity(context, box, declared):
         factor = (declared.slot_count + 1) / declared.slot_count
         larger = replace(
             declared,
@@ -96,7 +96,7 @@ def plant_over_lease():
             compute_units=declared.compute_units * factor,
             uplink_mbps=declared.uplink_mbps * factor,
         )
-        original(state, box, larger)
+        original(context, box, larger)
 
     replace_function(original, set_larger_capacity)
 

@@ -44,7 +44,7 @@ def reject_revoked_updates(context: Context, kind: str, name: str) -> None:
 
     A box stays in a sum that its gateway has reserved: a second sum without it would reveal it.
     """
-    for box in context.state.boxes.values():
+    for box in _list_affected_boxes(context, kind, name):
         for lease in list(box.leases.values()):
             is_revoked = (kind, name) in (
                 ("box", box.name),
@@ -53,6 +53,16 @@ def reject_revoked_updates(context: Context, kind: str, name: str) -> None:
             )
             if is_revoked and lease.decision == "open" and (kind == "site" or not lease.sum_id):
                 revoke_lease(context, lease)
+
+
+def _list_affected_boxes(context: Context, kind: str, name: str) -> list[Box]:
+    boxes = context.state.boxes
+    if kind == "box":
+        return [boxes[name]] if name in boxes else []
+    if kind == "site":
+        return context.box_table.get_columns().list_site_boxes(name)
+    # A lease keeps the serial of its grant, so any box may have one.
+    return list(boxes.values()) if kind == "serial" else []
 
 
 def start_session(context: Context, info: WorkerInfo, session: str) -> None:
@@ -100,6 +110,7 @@ def join_box(context: Context, worker: Worker, report: BoxJoined) -> None:
         state.workers[box.worker].displaced_connections[box.connection] = box.name
         del state.workers[box.worker].boxes[box.name]
         box.worker = None
+    context.box_table.record_change(box)
 
     resumed = []
     releases = {release.lease: release for release in hello.releases}
@@ -127,7 +138,7 @@ def join_box(context: Context, worker: Worker, report: BoxJoined) -> None:
             resumed.append(lease)
 
     box.site, box.serial = hello.site, report.serial
-    set_declared_capacity(state, box, hello.capacity)
+    set_declared_capacity(context, box, hello.capacity)
     recompute_free_capacity(box)
     for lease in reversed(list(box.leases.values())):
         if lease.holding and _exceeds_declaration(box, lease):
@@ -136,6 +147,7 @@ def join_box(context: Context, worker: Worker, report: BoxJoined) -> None:
         _enforce_max_leases(context, lease)
     box.worker, box.connection = worker.info.name, report.connection
     worker.boxes[box.name] = None
+    context.box_table.record_change(box)
     held_ids = {lease.id for lease in box.leases.values() if lease.holding}
     revoked = [lease_id for lease_id in hello.running if lease_id not in held_ids]
     context.send_to_box(box, WelcomeBox(box.name, box.connection, revoked))
@@ -210,6 +222,7 @@ def _set_offline(context: Context, box: Box, last_seen_time: float) -> None:
     del context.state.workers[box.worker].boxes[box.name]
     box.worker, box.offline_time = None, context.state.time
     box.offline_wall_time = context.state.find_wall_time()
+    context.box_table.record_change(box)
     for lease in box.leases.values():
         stop_lease(context, lease, "vanished", max(last_seen_time, lease.start_time))
     context.observer.on_box_changed(box)
@@ -224,4 +237,5 @@ def remove_boxes(context: Context, box_names: list[str]) -> None:
             state.sequence_floor = max(state.sequence_floor, box.next_sequence - 1)
             archive_receipts(state, box, box.next_sequence)
             del state.boxes[name]
+            context.box_table.clear()
             context.observer.on_box_removed(box)

@@ -24,9 +24,9 @@ def get_declared_capacity(box: Box) -> Capacity:
     return box.declared_capacity or box.capacity
 
 
-def set_declared_capacity(state: ClusterState, box: Box, declared: Capacity) -> None:
+def set_declared_capacity(context: Context, box: Box, declared: Capacity) -> None:
     """Give the box the part of `declared` that its site's rules allow."""
-    rules = get_site_rules(state, box.site)
+    rules = get_site_rules(context.state, box.site)
     keys = map(get_bundle_key, rules.approvals)
     allowed = replace(
         declared,
@@ -36,6 +36,7 @@ def set_declared_capacity(state: ClusterState, box: Box, declared: Capacity) -> 
     )
     is_unchanged = allowed == declared
     box.capacity, box.declared_capacity = (declared, None) if is_unchanged else (allowed, declared)
+    context.box_table.record_change(box)
 
 
 def set_site_rules(context: Context, site: str, rules: SiteRules) -> None:
@@ -43,13 +44,12 @@ def set_site_rules(context: Context, site: str, rules: SiteRules) -> None:
     state = context.state
     state.site_rules[site] = rules
     broadcast_setting(state, SetSiteRules(site, rules))
-    for box in state.boxes.values():
-        if box.site == site:
-            set_declared_capacity(state, box, get_declared_capacity(box))
-            for lease in list(box.leases.values()):
-                if lease.is_interruptible and _is_forbidden(state, box, lease):
-                    revoke_lease(context, lease)
-            context.observer.on_box_changed(box)
+    for box in context.box_table.get_columns().list_site_boxes(site):
+        set_declared_capacity(context, box, get_declared_capacity(box))
+        for lease in list(box.leases.values()):
+            if lease.is_interruptible and _is_forbidden(state, box, lease):
+                revoke_lease(context, lease)
+        context.observer.on_box_changed(box)
 
 
 def _is_lease_withdrawn(state: ClusterState, capacity: Capacity, lease: Lease) -> bool:

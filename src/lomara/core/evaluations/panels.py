@@ -3,9 +3,10 @@
 from collections import Counter
 from collections.abc import Collection
 
+from lomara.core.context import Context
 from lomara.core.evaluations.strata import (
     can_evaluate,
-    can_evaluate_after_pause,
+    find_evaluators,
     is_available,
     select_members,
 )
@@ -23,8 +24,8 @@ from lomara.protocol.box import Evaluation
 from lomara.protocol.gateways import MAX_HOLD_SECONDS
 from lomara.protocol.values import parse_lease_id
 
-# Real seconds between two selections of a panel that lacks a member. A selection reads every box,
-# so the interval grows with the fleet.
+# Real seconds between two selections of a panel that lacks a member. A selection reads columns
+# with a row for each box, so the interval grows with the fleet.
 MIN_SELECTION_SECONDS = 0.5
 SELECTION_SECONDS_PER_BOX = 0.0005
 # A complete panel is selected again at this multiple of that interval, to admit other sites.
@@ -99,9 +100,9 @@ def _list_unavailable_members(
     ]
 
 
-def refresh_panel(state: ClusterState, task: Task, failed_boxes: Collection[str]) -> None:
+def refresh_panel(context: Context, task: Task, failed_boxes: Collection[str]) -> None:
     """Fill the panel, replace its unavailable members, and admit the sites that have joined."""
-    panel = task.panel
+    state, panel = context.state, task.panel
     unavailable = _list_unavailable_members(state, task, failed_boxes)
     interval = max(MIN_SELECTION_SECONDS, SELECTION_SECONDS_PER_BOX * len(state.boxes))
     is_complete = len(panel.members) >= task.spec.evaluation_box_count and not unavailable
@@ -110,13 +111,13 @@ def refresh_panel(state: ClusterState, task: Task, failed_boxes: Collection[str]
     is_due = panel.selection_time <= state.get_time_after(-interval)
     if is_due or panel.box_count != task.spec.evaluation_box_count:
         best_results = next((version.results for version in list_candidates(task)), {})
-        members = select_members(state, task, failed_boxes, best_results)
+        columns = context.box_table.get_columns()
+        members = select_members(state, task, columns, failed_boxes, best_results)
         panel.has_changed |= members != panel.members
         panel.members, panel.box_count = members, task.spec.evaluation_box_count
         panel.selection_time, panel.fleet_size = state.time, len(state.boxes)
-        panel.awaits_paused_site = len(members) < panel.box_count and any(
-            can_evaluate_after_pause(task, box) for box in state.boxes.values()
-        )
+        is_short = len(members) < panel.box_count
+        panel.awaits_paused_site = is_short and bool(find_evaluators(task, columns)[1].any())
         unavailable = _list_unavailable_members(state, task, failed_boxes)
     panel.has_changed |= unavailable != panel.unavailable_members
     panel.unavailable_members = unavailable

@@ -74,7 +74,7 @@ def _is_retrying(task: Task) -> bool:
 def _review_task(context: Context, job: Job, task: Task) -> int:
     """Add the task's evaluations to job.pending_evaluations, and count its missing results."""
     state, latest = context.state, task.versions[-1]
-    refresh_panel(state, task, find_boxes_to_replace(task))
+    refresh_panel(context, task, find_boxes_to_replace(task))
     if task.panel.has_changed:
         apply_retention(context, task)  # It ranks the versions, which decides the contested ones.
     required_numbers = _open_required_versions(state, task)

@@ -2,13 +2,17 @@
 
 import hashlib
 import heapq
-from collections import defaultdict
 from collections.abc import Collection, Mapping
 from dataclasses import dataclass, field
+from functools import cached_property
+from typing import NamedTuple
 
-from msgspec.structs import replace
+import numpy as np
+from numpy.typing import NDArray
 
+from lomara.core.boxes.table import BoxColumns
 from lomara.core.state import Box, ClusterState, Task
+from lomara.protocol.box import Capacity
 from lomara.protocol.eligibility import is_job_offered
 from lomara.protocol.values import BYTES_PER_MEGABIT
 
@@ -16,21 +20,47 @@ from lomara.protocol.values import BYTES_PER_MEGABIT
 RECONNECT_SECONDS = 30.0
 
 
+class _Candidates(NamedTuple):
+    """The boxes that can be selected, as masks over the rows of `columns`."""
+
+    columns: BoxColumns
+    is_available: NDArray[np.bool_]
+    is_unavailable: NDArray[np.bool_]  # Selected only for lack of others.
+
+
 @dataclass
 class _Stratum:
     """The boxes of one site that can run the task."""
 
-    box_count: int = 0  # Offline ones too, so that a reconnection does not change the allocation.
-    available: list[str] = field(default_factory=list)
-    unavailable: list[str] = field(default_factory=list)  # Selected only for lack of others.
-    absent_count: int = 0  # In neither list until they reconnect or their site resumes.
-    finished_count: int = 0  # Those with their result for a task that only evaluates.
+    site: str
+    candidates: _Candidates
+    box_count: int  # Offline ones too, so that a reconnection does not change the allocation.
+    available_count: int
+    unavailable_count: int
+    absent_count: int  # Neither available nor unavailable until they reconnect or resume.
+    finished_count: int  # Those with their result for a task that only evaluates.
+    available_members: list[str] = field(default_factory=list)
     selected_count: int = 0
+
+    @cached_property
+    def available(self) -> list[str]:
+        return self._list_names(self.candidates.is_available)
+
+    @cached_property
+    def unavailable(self) -> list[str]:
+        return self._list_names(self.candidates.is_unavailable)
+
+    def _list_names(self, is_selected: NDArray[np.bool_]) -> list[str]:
+        return [box.name for box in self.candidates.columns.list_site_boxes(self.site, is_selected)]
 
 
 def can_evaluate(task: Task, box: Box) -> bool:
     """Whether the box's declared capacity and its site's rules admit the task."""
-    spec, capacity = task.spec, box.capacity
+    return _is_task_admitted(task, box.capacity)
+
+
+def _is_task_admitted(task: Task, capacity: Capacity) -> bool:
+    spec = task.spec
     return (
         capacity.compute_units >= spec.compute_units
         and capacity.uplink_mbps >= (spec.uplink_mbps or 0.0)
@@ -38,11 +68,14 @@ def can_evaluate(task: Task, box: Box) -> bool:
     )
 
 
-def can_evaluate_after_pause(task: Task, box: Box) -> bool:
-    if box.capacity.datasets or box.declared_capacity is None:
-        return False
-    capacity = replace(box.capacity, datasets=box.declared_capacity.datasets)
-    return can_evaluate(task, replace(box, capacity=capacity))
+def find_evaluators(task: Task, columns: BoxColumns) -> tuple[NDArray[np.bool_], NDArray[np.bool_]]:
+    """Return masks of the boxes that can_evaluate, and of those that could after a site's pause."""
+    classes, class_indexes = columns.class_indexes, columns.rows["class_index"]
+    is_admitted = np.array([_is_task_admitted(task, item.capacity) for item in classes], bool)
+    is_paused = np.array([item.is_paused for item in classes], bool)[class_indexes]
+    has_uplink = columns.rows["uplink_mbps"] >= (task.spec.uplink_mbps or 0.0)
+    is_admitted = is_admitted[class_indexes] & has_uplink
+    return is_admitted & ~is_paused, is_admitted & is_paused
 
 
 def _is_connected(state: ClusterState, task: Task, box: Box) -> bool:
@@ -57,14 +90,18 @@ def _is_connected(state: ClusterState, task: Task, box: Box) -> bool:
 
 def is_available(state: ClusterState, task: Task, box: Box, failed_boxes: Collection[str]) -> bool:
     """Whether a result can be expected of a box that can_evaluate."""
-    spec = task.spec
-    download_seconds = task.versions[-1].size / BYTES_PER_MEGABIT / box.capacity.downlink_mbps
     return (
         box.name not in failed_boxes
         and box.name not in task.panel.boxes_without_metric
-        and download_seconds < (spec.max_staleness + 1) * spec.round_seconds
+        and box.capacity.downlink_mbps > _compute_min_downlink(task)
         and _is_connected(state, task, box)
     )
+
+
+def _compute_min_downlink(task: Task) -> float:
+    """Return the Mbit/s at which the download alone takes the longest time that a lease has."""
+    max_seconds = (task.spec.max_staleness + 1) * task.spec.round_seconds
+    return task.versions[-1].size / BYTES_PER_MEGABIT / max_seconds
 
 
 def _hash_name(task: Task, name: str) -> bytes:
@@ -72,26 +109,47 @@ def _hash_name(task: Task, name: str) -> bytes:
     return hashlib.blake2b(f"{task.spec.name}/{name}".encode(), digest_size=8).digest()
 
 
+def _find_available_boxes(
+    state: ClusterState, task: Task, columns: BoxColumns, failed_boxes: Collection[str]
+) -> NDArray[np.bool_]:
+    """Return is_available for each row. Only the boxes that the task names need a call."""
+    rows = columns.rows
+    mask: NDArray[np.bool_] = rows["downlink_mbps"] > _compute_min_downlink(task)
+    mask &= rows["is_online"]
+    for name in (*task.panel.members, *task.panel.boxes_without_metric, *failed_boxes):
+        if box := state.boxes.get(name):
+            mask[columns.row_indexes[name]] = is_available(state, task, box, failed_boxes)
+    return mask
+
+
 def _collect_strata(
-    state: ClusterState, task: Task, failed_boxes: Collection[str]
+    state: ClusterState, task: Task, columns: BoxColumns, failed_boxes: Collection[str]
 ) -> dict[str, _Stratum]:
-    strata: dict[str, _Stratum] = defaultdict(_Stratum)
-    finished = task.versions[-1].results if task.spec.max_versions == 0 else {}
-    for box in state.boxes.values():
-        if not can_evaluate(task, box):
-            if can_evaluate_after_pause(task, box):
-                strata[box.site].absent_count += 1
-            continue
-        stratum = strata[box.site]
-        stratum.box_count += 1
-        if box.name in finished:
-            stratum.finished_count += 1
-        elif is_available(state, task, box, failed_boxes):
-            stratum.available.append(box.name)
-        elif box.worker is not None or state.gateway_sites.get(box.site, 1) == 1:
-            stratum.unavailable.append(box.name)
-        else:
-            stratum.absent_count += 1  # As a member, it would delay its site's mean.
+    is_eligible, is_paused = find_evaluators(task, columns)
+    is_finished = np.zeros_like(is_eligible)
+    if task.spec.max_versions == 0:
+        names = task.versions[-1].results.keys() & columns.row_indexes.keys()
+        is_finished[[columns.row_indexes[name] for name in names]] = True
+    is_finished &= is_eligible
+    is_needed = is_eligible & ~is_finished
+    is_ready = is_needed & _find_available_boxes(state, task, columns, failed_boxes)
+    is_pooled = np.array([state.gateway_sites.get(x, 1) > 1 for x in columns.site_indexes], bool)
+    # As a member, an offline box would delay the mean of a site with min_sum_size.
+    would_delay = is_pooled[columns.rows["site_index"]] & ~columns.rows["is_online"]
+    is_unavailable = is_needed & ~is_ready & ~would_delay
+    is_absent = is_paused | (is_needed & ~is_ready & would_delay)
+
+    candidates = _Candidates(columns, is_ready, is_unavailable)
+    masks = (is_eligible, is_ready, is_unavailable, is_absent, is_finished)
+    site_counts = zip(*map(columns.count_by_site, masks), strict=True)
+    strata = {
+        site: _Stratum(site, candidates, *counts)
+        for site, counts in zip(columns.site_indexes, site_counts, strict=True)
+        if any(counts)
+    }
+    for name in task.panel.members:
+        if (box := state.boxes.get(name)) and is_ready[columns.row_indexes[name]]:
+            strata[box.site].available_members.append(name)
     return strata
 
 
@@ -137,19 +195,20 @@ def _select_site_boxes(
     def get_rank(name: str) -> tuple[bool, bool, bytes]:
         return name not in members, name not in preferred_boxes, _hash_name(task, name)
 
-    selected = [name for name in stratum.available if name in members]
+    selected = stratum.available_members
     if len(selected) != count:
         selected = heapq.nsmallest(count, stratum.available, key=get_rank)
+    if len(selected) < count:
         selected += heapq.nsmallest(count - len(selected), stratum.unavailable, key=get_rank)
     return selected
 
 
 def _get_overlap_limit(state: ClusterState, task: Task, site: str, stratum: _Stratum) -> int:
     """Return how many boxes the site can provide without adding some to a min_sum_size mean."""
-    min_sum_size, members = state.gateway_sites.get(site, 1), task.panel.members
+    min_sum_size = state.gateway_sites.get(site, 1)
     if min_sum_size == 1 or task.spec.max_versions == 0:
         return stratum.box_count
-    other_count = sum(name not in members for name in stratum.available)
+    other_count = stratum.available_count - len(stratum.available_members)
     return max(min_sum_size, task.panel.count_members()[site], other_count)
 
 
@@ -180,18 +239,22 @@ def _avoid_overlap(
 
 
 def select_members(
-    state: ClusterState, task: Task, failed_boxes: Collection[str], preferred_boxes: Collection[str]
+    state: ClusterState,
+    task: Task,
+    columns: BoxColumns,
+    failed_boxes: Collection[str],
+    preferred_boxes: Collection[str],
 ) -> dict[str, str]:
-    """Return the site of each box of the next panel. This reads every box of the fleet.
+    """Return the site of each box of the next panel.
 
     Within a site, the present members come first, and then preferred_boxes.
     """
-    strata = _collect_strata(state, task, failed_boxes)
+    strata = _collect_strata(state, task, columns, failed_boxes)
     available_counts, usable_counts, total_counts = {}, {}, {}
     for site, stratum in strata.items():
         limit = _get_overlap_limit(state, task, site, stratum)
-        total_counts[site] = len(stratum.available) + len(stratum.unavailable)
-        available_counts[site] = min(limit, len(stratum.available))
+        total_counts[site] = stratum.available_count + stratum.unavailable_count
+        available_counts[site] = min(limit, stratum.available_count)
         usable_counts[site] = min(limit, total_counts[site])
     _allocate_boxes(state, task, strata, available_counts)
     _allocate_boxes(state, task, strata, usable_counts)

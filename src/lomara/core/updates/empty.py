@@ -61,7 +61,7 @@ def refuse_empty_updates(
 def review_refused_boxes(context: Context, job: Job, uploaded_boxes: Container[str] = ()) -> None:
     """Readmit them once a member for which they were refused has enough other boxes."""
     state, names = context.state, job.open_round.scarce_members
-    if not all(_is_member_scarce(state, job, name, uploaded_boxes) for name in names):
+    if names and not all(_is_member_scarce(state, job, name, uploaded_boxes) for name in names):
         readmit_refused_boxes(job)
         refresh_demand(context, job, changed=True)
 
