@@ -33,7 +33,7 @@ from lomara.core.context import Context
 from lomara.core.jobs.splits import plan_member_split
 from lomara.core.machine import apply_command
 from lomara.core.observer import ObserverPair
-from lomara.core.state import ClusterState, Job, Lease
+from lomara.core.state import ClusterState, Job, Lease, Worker
 from lomara.core.updates.norm_sample import MAX_SAMPLE_SIZE
 from lomara.grouping.decision import decide_split, explain_split
 from lomara.leadership.aggregation import AggregationDispatcher
@@ -43,7 +43,7 @@ from lomara.leadership.credit_allocation import CreditAllocator
 from lomara.leadership.credits import CreditLedger
 from lomara.leadership.deletions import DeletionQueue
 from lomara.leadership.expiry import ExpiryQueue
-from lomara.leadership.explanations import explain_share
+from lomara.leadership.explanations import explain_share, measure_share
 from lomara.leadership.formats import convert_to_stored_form, decode_snapshot, encode_snapshot
 from lomara.leadership.gateways import (
     create_round_deadlines,
@@ -76,11 +76,17 @@ from lomara.protocol.link import (
     SumsCompacted,
     WorkerInfo,
 )
+from lomara.scheduling.scan_timer import ScanTimer, compute_scan_interval
 from lomara.scheduling.scheduler import Scheduler
 
 # Bounds the time of one plan() and the size of one log batch.
 MAX_DECISIONS_PER_PLAN = 1000
 MAX_SKIPPED_BOX_COUNT = 100
+# Real seconds between the steps of the clock, and between the reviews of the rounds. Each visits
+# every job.
+CLOCK_SECONDS_PER_JOB = 0.0001
+REVIEW_SECONDS_PER_JOB = 0.0001
+MAX_SCAN_SECONDS = 0.2
 # The reports that change the leader's own, unreplicated state.
 _SOFT_REPORT_TYPES = frozenset(
     {OrderFailed, RoundAggregated, JobComposed, SumsCompacted}
@@ -132,12 +138,13 @@ class Controller:
         self._new_links: set[str] = set()  # The workers that connected during the open batch.
         self._evaluated_splits: dict[str, int] = {}  # The round ID last judged, by job.
         self._expiry = ExpiryQueue(state)
+        self._review_timer = ScanTimer(state, REVIEW_SECONDS_PER_JOB, MAX_SCAN_SECONDS)
         self._completion = RoundCompletion(state)
         self._retirement = BoxRetirement(state)
         self._grants = GrantWriter(state)
         self._pools = WorkerPools(state, self.credits)
         self._deadlines: RoundDeadlines | None = None
-        self._allocator = CreditAllocator(state, self.credits, self._explain_scheduled_share)
+        self._allocator = CreditAllocator(state, self.credits, self.measure_share)
         self._relocator = LeaseRelocator(state, self.credits, self._choose_successor)
         self.sessions = SessionMonitor(state)
         self.health = HealthMonitor(state)
@@ -180,15 +187,21 @@ class Controller:
         return self._repairer.measure_redundancy(self.sessions.get_responsive_workers())
 
     def explain_share(self, task_name: str) -> ShareStatus:
-        share, allocator = self._explain_scheduled_share(task_name), self._allocator
+        share, allocator = self._query_share(explain_share, task_name), self._allocator
         if allocator.is_limited(job_name := self.state.tasks[task_name].job):
             share.reason = allocator.describe_limit(job_name)
         return share
 
-    def _explain_scheduled_share(self, task_name: str) -> ShareStatus:
+    def measure_share(self, task_name: str) -> ShareStatus:
+        """Like explain_share, without the reasons, which cost ten times as much as the figures."""
+        return self._query_share(measure_share, task_name)
+
+    def _query_share(
+        self, query: Callable[[Scheduler, str], ShareStatus], task_name: str
+    ) -> ShareStatus:
         """Answer even without a scheduler, so that the task that breaks it can be cancelled."""
         try:
-            return explain_share(self.scheduler, task_name)
+            return query(self.scheduler, task_name)
         except LomaraError as error:
             return ShareStatus(0.0, 0.0, None, 0, error.message)
 
@@ -204,9 +217,7 @@ class Controller:
     def start_epoch(self, epoch: int, leader: str) -> None:
         self.apply(StartEpoch(epoch, leader))
         self._dispatcher.start_term()
-        for box in self.state.boxes.values():
-            for lease in box.leases.values():
-                self._expiry.add(lease)
+        self._expiry.start_term()
 
     def apply(self, command: Command) -> None:
         """Raise LomaraError, and log nothing, if the command is refused.
@@ -226,7 +237,8 @@ class Controller:
             self.apply(StopCancelledLeases(command.task))
 
     def advance(self, now: float) -> None:
-        if now > self.state.time:
+        step_seconds = compute_scan_interval(self.state, CLOCK_SECONDS_PER_JOB, MAX_SCAN_SECONDS)
+        if now > self.state.get_time_after(step_seconds):
             self.sessions.discount_stall(now - self.state.time)
             self.apply(AdvanceTime(now, self.health.get_max_blob_horizon()))
 
@@ -291,15 +303,9 @@ class Controller:
         for command in self._unreadable_blobs.generate_commands():
             self.apply(command)
         self.cells.plan_counts()
-        self._plan_splits()
-        complete_rounds = []
-        with _contain_failure("search for complete rounds"):
-            complete_rounds = self._completion.find_complete_rounds(self.scheduler)
-        for complete_round in self.cells.select_complete_rounds(complete_rounds):
-            self.apply(complete_round)
         node_workers = self._pools.plan(self.health.select_workers(responsive_workers))
-        with _contain_failure("assignment of aggregations"):
-            self._dispatcher.plan(node_workers, self.sessions.linked_workers)
+        if self._review_timer.try_start_scan():
+            self._review_rounds(node_workers)
         self._repairer.plan(responsive_workers)
         if self._allocator.plan(self._pools.list_workers()):
             self.scheduler.set_lease_limits(self._allocator.lease_limits)
@@ -312,6 +318,16 @@ class Controller:
             quotas = self.cells.plan_quotas()
         if quotas:
             self.apply(quotas)
+
+    def _review_rounds(self, node_workers: dict[str, Worker]) -> None:
+        self._plan_splits()
+        complete_rounds = []
+        with _contain_failure("search for complete rounds"):
+            complete_rounds = self._completion.find_complete_rounds(self.scheduler)
+        for complete_round in self.cells.select_complete_rounds(complete_rounds):
+            self.apply(complete_round)
+        with _contain_failure("assignment of aggregations"):
+            self._dispatcher.plan(node_workers, self.sessions.linked_workers)
 
     def _choose_successor(self, job: Job, lease: Lease) -> str | None:
         return self._pools.choose_successor(self.state.boxes[lease.box], lease.upload_bytes)

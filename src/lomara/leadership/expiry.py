@@ -2,14 +2,18 @@
 
 import heapq
 import math
+from itertools import islice
 
-from lomara.core.state import ClusterState, Lease
+from lomara.core.state import Box, ClusterState, Lease
 from lomara.protocol.gateways import MAX_HOLD_SECONDS
 
 # A box ends its own lease at the deadline. These real seconds let its Release arrive first.
 RELEASE_GRACE_SECONDS = 3.0
 # Real seconds for a complete upload to be committed, and for a revocation to be confirmed.
 DECISION_GRACE_SECONDS = 120.0
+# A new leader adds the leases of this many boxes in each plan, so that its first grant waits for
+# no pass over the fleet.
+INDEXED_BOXES_PER_PLAN = 2000
 
 
 class ExpiryQueue:
@@ -19,8 +23,19 @@ class ExpiryQueue:
         self._state = state
         self._buckets: dict[int, list[Lease]] = {}
         self._bucket_times: list[int] = []
+        self._unindexed_boxes: dict[str, Box] = {}  # Their leases are in no bucket yet.
+
+    def start_term(self) -> None:
+        self._unindexed_boxes = self._state.boxes.copy()
+
+    def _index_next_boxes(self) -> None:
+        for name in list(islice(self._unindexed_boxes, INDEXED_BOXES_PER_PLAN)):
+            for lease in self._unindexed_boxes.pop(name).leases.values():
+                self.add(lease)
 
     def add(self, lease: Lease) -> None:
+        if lease.box in self._unindexed_boxes:
+            return
         self._push(lease, self._get_expiry_time(lease))
 
     def _get_expiry_time(self, lease: Lease) -> float:
@@ -34,6 +49,8 @@ class ExpiryQueue:
         self._buckets[bucket_time].append(lease)
 
     def take_expired(self) -> list[str]:
+        if self._unindexed_boxes:
+            self._index_next_boxes()
         state = self._state
         grace_seconds = state.clock.to_cluster_seconds(DECISION_GRACE_SECONDS)
         expired = []
