@@ -6,6 +6,7 @@ from support.scenario import WORKER, Scenario
 from support.stored_state import get_frozen_state, replay_format_3_log
 
 from lomara.core import commands
+from lomara.core.context import Context
 from lomara.core.evaluations.state import MAX_FAILURE_COUNT
 from lomara.protocol import link
 from lomara.protocol.box import Hello
@@ -15,7 +16,8 @@ def continue_cluster():
     """Boxes a to c reconnect with the leases that they had."""
     scenario = Scenario()
     info = scenario.state.workers[WORKER].info
-    scenario.state = scenario.context.state = replay_format_3_log().replica.convert_state()[0]
+    scenario.state = replay_format_3_log().replica.convert_state()[0]
+    scenario.context = Context(scenario.state, scenario.context.observer)
     scenario.apply(commands.StartSession(info, scenario.session))
     for box in map(scenario.state.boxes.get, "abc"):
         hello = Hello(1, box.name, box.site, box.capacity, list(box.leases), [])
