@@ -69,6 +69,7 @@ def test_update_waits_less_if_it_is_superseded_or_its_last_round_needs_a_large_s
         base_version=base_version,
         sum_key=("model", ()),
         model=SimpleNamespace(size=10**6),
+        upload_bytes=10**6,
         uplink_mbps=1.0,
         deadline=200.0,
     )

@@ -11,7 +11,7 @@ from lomara.core.observer import StateObserver
 from lomara.core.state import ClusterState
 from lomara.protocol import link
 from lomara.protocol.box import Capacity, Hello, Release
-from lomara.protocol.tasks import ModelInfo, TaskSpec
+from lomara.protocol.tasks import ModelInfo, QuantizedSize, TaskSpec
 from lomara.protocol.values import Blob, create_blob_id
 
 WORKER = "node0/0"
@@ -46,7 +46,9 @@ class Scenario:
         return Blob(create_blob_id(self.state.time, suffix), suffix, 100, list(nodes))
 
     def join(self, box, running=(), uploaded=(), uplink_mbps=10.0, connection=1):
-        capacity = Capacity(2, 4.0, uplink_mbps, 50.0, ("data",), ("trainer",))
+        capacity = Capacity(
+            2, 4.0, uplink_mbps, 50.0, ("data",), ("trainer",), features=("quantized",)
+        )
         hello = Hello(1, box, "site", capacity, list(running), list(uploaded))
         return self.report(link.BoxJoined(connection, hello))
 
@@ -54,6 +56,7 @@ class Scenario:
         defaults = {"tenant": "tenant", "dataset": "data", "trainer": "trainer", "min_updates": 1}
         spec = TaskSpec(name=name, train_seconds=10, round_seconds=60, **defaults | keys)
         info = ModelInfo(100, 25, 1.0, 80, trunk_signature)
+        info.quantized_size, info.trunk_quantized_size = QuantizedSize(25, 10), QuantizedSize(20, 5)
         self.apply(commands.SubmitTask(spec, info, self.create_blob()))
 
     def get_job(self, task="task"):

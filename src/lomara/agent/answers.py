@@ -8,6 +8,7 @@ from dataclasses import dataclass, field
 from lomara.agent.lease import Lease
 from lomara.agent.work import BoxHost
 from lomara.protocol.box import Grant, Receipt, Rejection
+from lomara.protocol.tasks import RESIDUAL_ENCODINGS
 
 _RESOLVE_INTERVAL_SECONDS = 2.0  # Real seconds.
 
@@ -70,7 +71,7 @@ class UnansweredUpdates:
 
         A box has one lease of a job at a time, so the cluster has already decided them.
         """
-        if grant.encoding != "native":
+        if grant.encoding in RESIDUAL_ENCODINGS:
             for lease_id, update in list(self._updates.items()):
                 if update.lease is None:
                     continue

@@ -369,6 +369,9 @@ class Box:
             if download := lease.cached_download:
                 release.download_bytes = download.byte_count
                 release.patch_count = download.patch_count
+            # A private task's trainer could choose the size from the data.
+            if lease.grant.quantization and not lease.grant.privacy:
+                release.upload_bytes = lease.update_size
             self._retain_release(release)
             self._send_message(release)
         if lease.work is None:

@@ -93,6 +93,7 @@ class Lease:
         self._on_end = on_end
         self.is_stopping = False
         self.is_body_sent = False
+        self.update_size: int | None = None
         self._is_abandoned = False
         self._resend_timeout: asyncio.Timeout | None = None  # Not None during a resend.
         self._max_uplink_mbps = max_uplink_mbps
@@ -348,6 +349,7 @@ class Lease:
 
     async def _upload_update(self, update: Update) -> None:
         grant, context, size = self.grant, self._context, update.size
+        self.update_size = size
         names = list(grant.scalars)
         if len(grant.members) > 1 and context.accepts_member_sample_counts:
             names = add_non_finite_markers(names)  # A large family's grant omits some.

@@ -5,10 +5,11 @@ import math
 import numpy as np
 
 from lomara.aggregation.blocks import Block, decode_block, get_scratch, plan_blocks
-from lomara.aggregation.validation import MAX_INTEGER_DELTA, get_max_magnitude
+from lomara.aggregation.validation import get_max_magnitude
 from lomara.protocol.limits import MAX_UPDATE_NORM
 from lomara.protocol.tasks import Encoding
 from lomara.protocol.tensors import Layout, create_hasher, get_update_layout
+from lomara.protocol.tensors.dtypes import MAX_INTEGER_DELTA
 from lomara.protocol.tensors.norms import sum_block_squares
 
 # In the canonical layout, no element spans a multiple of this offset.
@@ -25,7 +26,7 @@ class UpdateScanner:
         self._layout = get_update_layout(model_layout, encoding)
         self._blocks = plan_blocks(model_layout, self._layout)
         self._hasher = create_hasher()
-        self._is_acceptable = encoding != "int8"
+        self._is_acceptable = encoding in ("native", "bfloat16")
         self._offset = 0  # Of the first byte that is not scanned.
         self._block_index = 0  # Of the first block that is not scanned to its end.
         self._unscanned = b""  # Fewer than _ALIGNMENT bytes.

@@ -6,12 +6,14 @@ from collections.abc import Sequence
 import numpy as np
 
 from lomara.aggregation.blocks import get_sum_layout, plan_blocks
-from lomara.aggregation.validation import MAX_INTEGER_DELTA, compute_digest_and_norm
+from lomara.aggregation.sums import Term, accumulate_terms
+from lomara.aggregation.validation import compute_digest_and_norm
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.link import Update
 from lomara.protocol.tensors import Buffer, Layout
-from lomara.protocol.tensors.dtypes import is_integer
+from lomara.protocol.tensors.dtypes import MAX_INTEGER_DELTA, is_integer
 from lomara.protocol.tensors.layout import view_components
+from lomara.protocol.tensors.quantized import read_declared_norm
 
 # Norms are accumulated in float32 blocks, in which the squares of tiny values underflow.
 _RELATIVE_TOLERANCE = 1e-3
@@ -19,11 +21,16 @@ _ABSOLUTE_TOLERANCE = 1e-15
 
 
 def validate_sum(
-    total: Buffer, model_layout: Layout, expected_digest: str, updates: Sequence[Update]
+    total: Buffer,
+    model_layout: Layout,
+    expected_digest: str,
+    updates: Sequence[Update],
+    noise_factor: float = 1.0,
 ) -> None:
     """Check that `total` is a finite sum that updates with these weights and sizes can give.
 
     `total` has the size of the model's sum. Raises "corrupt" for a wrong digest, else "invalid".
+    Rounding may have multiplied the members' norms by noise_factor.
     """
     layout = get_sum_layout(model_layout)
     digest, norm = compute_digest_and_norm(total, plan_blocks(model_layout, layout))
@@ -31,7 +38,31 @@ def validate_sum(
         raise LomaraError("corrupt", f"the sum's digest {digest} differs from the declared one")
     if bytes(total[: len(layout.header)]) != layout.header:
         raise LomaraError("invalid", "the sum does not have the model's tensors")
+    _check_magnitudes(total, model_layout, norm, updates, noise_factor)
+
+
+def decode_sum(
+    total: Buffer,
+    stream: Buffer,
+    model_layout: Layout,
+    updates: Sequence[Update],
+    noise_factor: float,
+) -> None:
+    """Write a `quantized` sum to `total`, and check it as validate_sum does."""
+    read_declared_norm(stream)
+    with np.errstate(all="ignore"):
+        accumulate_terms(total, model_layout, [Term(stream, 1.0)])
+    blocks = plan_blocks(model_layout, get_sum_layout(model_layout))
+    norm = compute_digest_and_norm(total, blocks)[1]
+    _check_magnitudes(total, model_layout, norm, updates, noise_factor)
+
+
+def _check_magnitudes(
+    total: Buffer, model_layout: Layout, norm: float, updates: Sequence[Update], noise_factor: float
+) -> None:
+    layout = get_sum_layout(model_layout)
     max_norm = math.fsum(item.max_weight * (item.norm + _ABSOLUTE_TOLERANCE) for item in updates)
+    max_norm *= noise_factor
     if not norm <= max_norm * (1 + _RELATIVE_TOLERANCE):
         raise LomaraError(
             "invalid", f"the sum's norm {norm:.6g} exceeds the {max_norm:.6g} of its members"

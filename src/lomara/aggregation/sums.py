@@ -16,10 +16,12 @@ from lomara.aggregation.blocks import (
     map_ranges,
     plan_blocks,
 )
+from lomara.aggregation.quantized import add_streams
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.tasks import Member
 from lomara.protocol.tensors import Array, Buffer, Layout, create_hasher, parse_layout
 from lomara.protocol.tensors.layout import write_header
+from lomara.protocol.tensors.quantized import is_quantized
 
 
 class Term(NamedTuple):
@@ -44,35 +46,56 @@ def accumulate_terms(
 
     output has get_sum_layout(model_layout).size bytes and needs no initialization. `members`
     are those of the model, and matter only if a term has others. Terms are added in order, so
-    the result is bit-identical for every thread_count and every division into calls.
+    the result is bit-identical for every thread_count and every division into calls. `quantized`
+    updates are added last, in one thread, and must have the model's own tensor names.
     """
     for blocks, group, is_added in _plan_passes(output, model_layout, terms, members, add):
         map_ranges(partial(_accumulate_blocks, output, group, is_added), blocks, thread_count)
+    for _ in _add_quantized_terms(output, model_layout, terms):
+        pass
 
 
 def accumulate_terms_in_steps(
     output: Buffer, model_layout: Layout, terms: Sequence[Term], *, add: bool = False
-) -> Iterator[Block]:
-    """Like accumulate_terms, but yield each block of each term once it is added.
+) -> Iterator[Block | None]:
+    """Like accumulate_terms, but yield after each block of each term: the block, unless quantized.
 
     A step can hold the GIL, and its fused multiply-add can differ from accumulate_terms by a
     rounding error.
     """
+    if not add and all(is_quantized(term.data) for term in terms):
+        yield from _clear_sum(output, model_layout)
+        add = True
     for blocks, group, is_added in _plan_passes(output, model_layout, terms, (), add):
         yield from _generate_steps(output, group, is_added, blocks, _add_block_in_one_pass)
+    yield from _add_quantized_terms(output, model_layout, terms)
+
+
+def _clear_sum(output: Buffer, model_layout: Layout) -> Iterator[None]:
+    for block in plan_blocks(model_layout, get_sum_layout(model_layout)):
+        np.frombuffer(output, np.uint8)[block.sum_offset : block.sum_end] = 0
+        yield
+
+
+def _add_quantized_terms(
+    output: Buffer, model_layout: Layout, terms: Sequence[Term]
+) -> Iterator[None]:
+    streams = [(x.data, x.factor, x.head_factors or {}) for x in terms if is_quantized(x.data)]
+    return add_streams(output, model_layout, streams)
 
 
 def accumulate_checked_term(
     output: Buffer, model_layout: Layout, term: Term, expected_digest: str, *, add: bool
-) -> Iterator[Block]:
+) -> Iterator[Block | None]:
     """Add one term in steps, and hash each block while it is in the CPU cache.
 
     Raises LomaraError if the term is damaged, which leaves output undefined.
     """
     hasher, hashed_size, data = create_hasher(), 0, memoryview(term.data)
     for block in accumulate_terms_in_steps(output, model_layout, [term], add=add):
-        hasher.update(data[hashed_size : block.source_end])
-        hashed_size = block.source_end
+        if block is not None:
+            hasher.update(data[hashed_size : block.source_end])
+            hashed_size = block.source_end
         yield block
     hasher.update(data[hashed_size:])
     if hasher.hexdigest() != expected_digest:
@@ -88,7 +111,8 @@ def _plan_passes(
     members: Sequence[Member],
     add: bool,
 ) -> Iterator[tuple[list[Block], list[Term], bool]]:
-    """Prepare the output, and yield (blocks, terms, add) for each run of terms of one layout."""
+    """Prepare the output. Yield (blocks, terms, add) for each run of dense terms of one layout."""
+    terms = [term for term in terms if not is_quantized(term.data)]
     sum_layout = get_sum_layout(model_layout)
     write_header(output, sum_layout)
     has_head_factors = any(term.head_factors for term in terms)

@@ -7,8 +7,10 @@ from typing import NamedTuple
 import numpy as np
 
 from lomara.aggregation.blocks import Block, decode_block, get_scratch, plan_blocks
+from lomara.aggregation.quantized import find_largest_tensor, validate_stream
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.limits import MAX_UPDATE_NORM, describe_excess
+from lomara.protocol.quantization import Quantization
 from lomara.protocol.tasks import Encoding
 from lomara.protocol.tensors import (
     Array,
@@ -20,14 +22,10 @@ from lomara.protocol.tensors import (
     parse_layout,
     view_tensor,
 )
-from lomara.protocol.tensors.dtypes import is_integer
+from lomara.protocol.tensors.dtypes import MAX_INTEGER_DELTA, is_integer
 from lomara.protocol.tensors.layout import format_names, get_header_size, view_components
 from lomara.protocol.tensors.norms import sum_block_squares, sum_squares
 from lomara.protocol.tensors.updates import SCALES_TENSOR, get_scale_ranges
-
-# Integer deltas are bounded apart from the norm: counters would dominate its median. This admits
-# any change of a 32-bit tensor, and keeps one update from saturating a 64-bit counter.
-MAX_INTEGER_DELTA = 2**32
 
 
 class ValidatedUpdate(NamedTuple):
@@ -78,6 +76,24 @@ def validate_update(
             raise LomaraError("invalid", f"tensor {name!r} of the update has NaN or infinity")
         raise NormLimitError(norm, limit, name)
     _check_integer_deltas(update, layout)
+    return ValidatedUpdate(digest, norm)
+
+
+def validate_quantized_update(
+    update: Buffer,
+    model_layout: Layout,
+    quantization: Quantization,
+    sample_count: int,
+    *,
+    max_norm: float = MAX_UPDATE_NORM,
+    expected_digest: str | None = None,
+) -> ValidatedUpdate:
+    """Like validate_update. The norm is that before rounding, which the update declares."""
+    digest = compute_digest(update)
+    _check_digest(digest, expected_digest)
+    norm = validate_stream(update, model_layout, quantization, sample_count)
+    if norm > (limit := min(max_norm, MAX_UPDATE_NORM)):
+        raise NormLimitError(norm, limit, find_largest_tensor(update, model_layout))
     return ValidatedUpdate(digest, norm)
 
 

@@ -8,16 +8,23 @@ from collections.abc import AsyncIterator
 from statistics import fmean
 from weakref import WeakValueDictionary
 
-from lomara.aggregation import get_sum_layout
-from lomara.aggregation.sum_validation import validate_sum
+from lomara.aggregation import Term, accumulate_terms, get_sum_layout
+from lomara.aggregation.forwarding import is_forwarded, split_forwarded_updates
+from lomara.aggregation.sum_validation import decode_sum, validate_sum
 from lomara.aggregator.access import Peer
 from lomara.aggregator.context import SUM_MEMORY_SHARE, WorkerContext
 from lomara.aggregator.sums import ReplicatedSumStore
 from lomara.aggregator.tickets import Ticket
-from lomara.aggregator.uploads import check_declared_values, create_update
+from lomara.aggregator.uploads import (
+    check_declared_values,
+    create_update,
+    get_max_upload_size,
+    validate_upload,
+)
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.link import SumStored, Update
-from lomara.protocol.tensors import Layout
+from lomara.protocol.quantization import compute_noise_factor
+from lomara.protocol.tensors import Layout, compute_digest
 from lomara.runtime.concurrency import ByteLimiter
 from lomara.storage.spool import Slot, Spool
 from lomara.transport.connection import Connection
@@ -48,6 +55,53 @@ def _check_declared_norms(tickets: list[Ticket], updates: list[Update]) -> None:
             f"the members' mean norm {norm:.6g} exceeds the {limit:.6g} that their tickets allow "
             "by max_update_norm or max_norm_ratio",
         )
+
+
+def _load_sum(
+    total: memoryview,
+    data: memoryview,
+    layout: Layout,
+    digest: str,
+    tickets: list[Ticket],
+    updates: list[Update],
+) -> None:
+    """Check a gateway's sum in any of its forms, and write it to `total` as a dense one."""
+    noise_factor = max(
+        ticket.quantization.compute_noise_factor(update.sample_count) if ticket.quantization else 1
+        for ticket, update in zip(tickets, updates, strict=True)
+    )
+    if len(data) == len(total):
+        total[:] = data
+        validate_sum(total, layout, digest, updates, noise_factor)
+    elif (actual_digest := compute_digest(data)) != digest:
+        message = f"the sum's digest {actual_digest} differs from the declared one"
+        raise LomaraError("corrupt", message)
+    elif is_forwarded(data):
+        _add_forwarded_updates(total, data, layout, tickets, updates)
+    elif (quantization := tickets[0].quantization) and not quantization.is_clipped:
+        bits = quantization.compute_sum_bits(update.sample_count for update in updates)
+        decode_sum(total, data, layout, updates, noise_factor * compute_noise_factor(bits))
+    else:
+        raise LomaraError("invalid", "the sum of a private task is rounded; expected it exact")
+
+
+def _add_forwarded_updates(
+    total: memoryview,
+    data: memoryview,
+    layout: Layout,
+    tickets: list[Ticket],
+    updates: list[Update],
+) -> None:
+    """Each passes the checks of an upload."""
+    streams, terms = split_forwarded_updates(data, len(updates)), []
+    for ticket, update, stream in zip(tickets, updates, streams, strict=True):
+        if len(stream) > (max_size := get_max_upload_size(ticket, layout)):
+            message = f"the update of {ticket.lease} has {len(stream)} bytes, over {max_size}"
+            raise LomaraError("invalid", message)
+        if validate_upload(ticket, stream, layout, update.sample_count, None) != update.norm:
+            raise LomaraError("invalid", f"the update of {ticket.lease} declares another norm")
+        terms.append(Term(stream, update.weight, (), update.head_weights))
+    accumulate_terms(total, layout, terms)
 
 
 class SumAdmission:
@@ -88,8 +142,9 @@ class GatewaySumReceiver:
             layout = await context.load_layout(tickets[0])
             if context.load.is_congested:
                 await context.load.wait_for_admission("upload")
-        if request.size != (size := get_sum_layout(layout).size):
-            raise LomaraError("invalid", f"the sum has {request.size} bytes; expected {size}")
+        size, dense_size = request.size, get_sum_layout(layout).size
+        if size > dense_size or (size < dense_size and not tickets[0].quantization):
+            raise LomaraError("invalid", f"the sum has {size} bytes; expected {dense_size}")
         async with contextlib.AsyncExitStack() as stack:
             with send_pending_frames(connection):
                 admission = self._admission.admit_sum(tickets[0].job, tickets[0].site, size)
@@ -137,15 +192,14 @@ class GatewaySumReceiver:
         self, slot: Slot, layout: Layout, digest: str, tickets: list[Ticket], updates: list[Update]
     ) -> SumStored:
         context = self._context
-
-        def load_sum(total: memoryview, data: memoryview) -> None:
-            total[:] = data
-            validate_sum(total, layout, digest, updates)
-
-        async with self._limiter.reserve(slot.size, context.load.measure_commit_wait):
-            total = context.buffers.allocate(slot.size)
+        size = get_sum_layout(layout).size
+        async with self._limiter.reserve(size, context.load.measure_commit_wait):
+            total = context.buffers.allocate(size)
             try:
-                await context.compute_threads.run(load_sum, total, await slot.load_data())
+                data = await slot.load_data()
+                await context.compute_threads.run(
+                    _load_sum, total, data, layout, digest, tickets, updates
+                )
             except OSError as error:
                 raise LomaraError("unavailable", f"cannot read the spool: {error}") from error
             return await self._store.store_sum(total, tickets, updates)

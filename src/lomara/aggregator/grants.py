@@ -36,6 +36,7 @@ def create_grant(
         scalars=ticket.scalars,
         member_scalars=terms.member_scalars,
         encoding=terms.encoding,
+        quantization=terms.quantization,
         slot_count=lease.slot_count,
         compute_units=lease.compute_units,
         uplink_mbps=lease.uplink_mbps,

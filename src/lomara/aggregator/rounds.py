@@ -32,6 +32,8 @@ from lomara.protocol.tasks import Member
 from lomara.protocol.tensors import Buffer, get_update_layout, parse_layout
 from lomara.protocol.tensors.declaration import record_orders
 from lomara.protocol.tensors.members import combine_member_tensors
+from lomara.protocol.tensors.normalization import list_statistic_names
+from lomara.protocol.tensors.quantizer import measure_quantized_size
 from lomara.protocol.values import Blob, get_blob_creation_time
 from lomara.runtime.concurrency import ByteLimiter
 from lomara.transport.messages import PrefetchModel
@@ -142,7 +144,13 @@ class RoundAggregator:
                 )
                 blob = await self._store(model, order.job)
                 composed = JobComposed(order.job, order.round_id, blob)
-                if order.encoding is not None:
+                if order.encoding == "quantized":
+                    layout = parse_layout(model)
+                    names = list_statistic_names(
+                        layout.tensors, order.members, order.buffer_tensors
+                    )
+                    composed.quantized_size = measure_quantized_size(layout, names)
+                elif order.encoding is not None:
                     layout = get_update_layout(parse_layout(model), order.encoding)
                     composed.update_bytes = layout.size
                 context.link.send_report(composed)

@@ -1,10 +1,10 @@
 """Summing validated updates, storing the sums, and turning verdicts into answers."""
 
 import asyncio
+import contextlib
 import logging
 import time
-from collections.abc import Sequence
-from contextlib import AbstractAsyncContextManager
+from collections.abc import Iterator, Sequence
 from typing import NamedTuple, Protocol
 
 from lomara.aggregation import (
@@ -35,7 +35,7 @@ _DEFERRAL_SECONDS = 0.8
 OVERDUE_CHECK_SECONDS = 3.0  # Real seconds.
 
 
-class _Member(NamedTuple):
+class SpooledUpdate(NamedTuple):
     ticket: Ticket
     layout: Layout
     slot: Slot
@@ -49,6 +49,17 @@ class UnusableUpdatesError(LomaraError):
     def __init__(self, lease_ids: list[str], message: str) -> None:
         super().__init__("unavailable", message)  # A gateway then tries another worker.
         self.lease_ids = lease_ids
+
+
+@contextlib.contextmanager
+def detect_damaged_file(member: SpooledUpdate) -> Iterator[None]:
+    """A disk can change a file after its validation, so each reader checks the digest again."""
+    try:
+        yield
+    except (OSError, LomaraError):
+        lease_id = member.ticket.lease
+        message = f"the spool file of lease {lease_id} is lost or damaged"
+        raise UnusableUpdatesError([lease_id], message) from None
 
 
 class SumDeferredError(Exception):
@@ -128,7 +139,7 @@ class SumWriter:
         self._rule = rule
         self._store = store
         self._committer = committer
-        self._members: dict[str, _Member] = {}  # By lease ID.
+        self._members: dict[str, SpooledUpdate] = {}  # By lease ID.
         self._limiter = ByteLimiter(memory_bytes)
         self._steps = StepRunner()
         self._timers: dict[SumKey, tuple[float, asyncio.TimerHandle]] = {}  # With their times.
@@ -162,7 +173,7 @@ class SumWriter:
     ) -> Receipt | Rejection | None:
         """Return the answer, or None if the update could not be stored. The slot is then free."""
         answer = asyncio.get_running_loop().create_future()
-        self._members[ticket.lease] = _Member(ticket, layout, slot, digest, answer)
+        self._members[ticket.lease] = SpooledUpdate(ticket, layout, slot, digest, answer)
         context, key = self._context, ticket.sum_key
         self._rule.forget_update(ticket.lease)
         hold_seconds = self._rule.get_hold_seconds(
@@ -250,7 +261,9 @@ class SumWriter:
             context.link.send_report(report)
         self._start_batches(batch.key)
 
-    def _reserve_memory(self, size: int, ticket: Ticket) -> AbstractAsyncContextManager[None]:
+    def _reserve_memory(
+        self, size: int, ticket: Ticket
+    ) -> contextlib.AbstractAsyncContextManager[None]:
         return self._limiter.reserve(size, self._context.load.measure_commit_wait)
 
     async def _store_sum(self, batch: Batch[SumKey]) -> SumStored:
@@ -278,16 +291,11 @@ class SumWriter:
         return total
 
     async def _add_file(
-        self, total: memoryview, member: _Member, update: Update, add: bool
+        self, total: memoryview, member: SpooledUpdate, update: Update, add: bool
     ) -> None:
-        """A disk can change a file after its validation, so the digest is checked again."""
-        try:
+        with detect_damaged_file(member):
             data = await member.slot.load_data()
             term = Term(data, update.weight, (), update.head_weights)
             await self._steps.run(
                 accumulate_checked_term(total, member.layout, term, member.digest, add=add)
             )
-        except (OSError, LomaraError):
-            lease_id = member.ticket.lease
-            message = f"the spool file of lease {lease_id} is lost or damaged"
-            raise UnusableUpdatesError([lease_id], message) from None

@@ -15,6 +15,7 @@ from lomara.protocol.errors import LomaraError
 from lomara.protocol.limits import MAX_UPDATE_NORM, UpdateLimits
 from lomara.protocol.link import LeaseOrder, LeaseTerms, SumStored
 from lomara.protocol.patches import VersionPatch
+from lomara.protocol.quantization import Quantization
 from lomara.protocol.tasks import STANDARD_SCALARS, Encoding
 from lomara.protocol.values import Blob, Record
 
@@ -52,10 +53,16 @@ class Ticket(Record):
     max_sample_counts: tuple[int, ...] = ()  # One per task, if they differ.
     max_extension_seconds: float = 0.0  # By which the box may still extend `deadline`.
     patches: tuple[VersionPatch, ...] | None = None
+    quantization: Quantization | None = None
 
     @property
     def expiry_time(self) -> float:
         return self.deadline + self.max_extension_seconds
+
+    @property
+    def upload_bytes(self) -> int:
+        """An estimate of the update's size."""
+        return self.quantization.expected_bytes if self.quantization else self.model.size
 
     @property
     def sum_key(self) -> SumKey:
@@ -101,6 +108,7 @@ def create_ticket(terms: LeaseTerms, lease: LeaseOrder, site: str) -> Ticket:
     ticket.max_sample_counts = terms.max_sample_counts
     ticket.max_extension_seconds = lease.max_extension_seconds
     ticket.patches = terms.patches
+    ticket.quantization = terms.quantization
     return ticket
 
 

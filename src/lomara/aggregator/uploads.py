@@ -9,7 +9,7 @@ from dataclasses import dataclass, field
 from functools import partial
 
 from lomara.aggregation import UpdateScanner, get_max_update_size, validate_update
-from lomara.aggregation.validation import NormLimitError
+from lomara.aggregation.validation import NormLimitError, validate_quantized_update
 from lomara.aggregator.context import COMPUTE_THREAD_COUNT, IngestContext
 from lomara.aggregator.recent_answers import Answer, RecentAnswers, convert_to_bulk_reply
 from lomara.aggregator.sums import SumWriter
@@ -123,15 +123,24 @@ def _compute_member_weights(
     return members or None
 
 
-def _validate_upload(upload: _Upload, data: memoryview, layout: Layout, max_norm: float) -> float:
+def get_max_upload_size(ticket: Ticket, layout: Layout) -> int:
+    if ticket.quantization:
+        return ticket.quantization.max_bytes
+    return get_max_update_size(layout, ticket.encoding)
+
+
+def validate_upload(
+    ticket: Ticket, data: memoryview, layout: Layout, sample_count: int, digest: str | None
+) -> float:
     """Return the update's norm."""
-    return validate_update(
-        data,
-        layout,
-        upload.ticket.encoding,
-        max_norm=max_norm,
-        expected_digest=upload.digest,
-    ).norm
+    max_norm = ticket.limits.compute_norm_limit(sample_count)
+    if ticket.quantization:
+        validate = partial(
+            validate_quantized_update, data, layout, ticket.quantization, sample_count
+        )
+    else:
+        validate = partial(validate_update, data, layout, ticket.encoding)
+    return validate(max_norm=max_norm, expected_digest=digest).norm
 
 
 class UploadReceiver:
@@ -168,7 +177,7 @@ class UploadReceiver:
             if (layout := self._context.layouts.get(ticket.model.id)) is None:
                 with send_pending_frames(connection):
                     layout = await self._context.load_layout(ticket)
-            if request.size > (max_size := get_max_update_size(layout, ticket.encoding)):
+            if request.size > (max_size := get_max_upload_size(ticket, layout)):
                 raise LomaraError(
                     "too_large", f"the update has {request.size} bytes; the limit is {max_size}"
                 )
@@ -358,8 +367,9 @@ class UploadReceiver:
             norm = upload.scanner.compute_accepted_norm(upload.digest, max_norm)
             if norm is None:
                 async with self._validations:
+                    data = await upload.slot.load_data()
                     norm = await context.compute_threads.run(
-                        _validate_upload, upload, await upload.slot.load_data(), layout, max_norm
+                        validate_upload, ticket, data, layout, request.sample_count, upload.digest
                     )
             update = create_update(ticket, request, norm)
             answer = await self._sums.commit_update(

@@ -28,6 +28,7 @@ from lomara.protocol.identifiers import FIRST_HISTORY_ID, UNASSIGNED_TASK_ID
 from lomara.protocol.limits import NormExcess
 from lomara.protocol.link import MemberWeight, WorkerInfo
 from lomara.protocol.patches import INITIAL_PATCH_COUNT
+from lomara.protocol.quantization import Quantization, QuantizedRounds
 from lomara.protocol.site_api import SiteRules
 from lomara.protocol.tasks import Member, ModelInfo, TaskSpec, TaskStatus
 from lomara.protocol.values import Record
@@ -82,6 +83,7 @@ class Lease(Record):
     serial: str = ""  # Of the certificate that it was granted to.
     outage: OutageTime | None = None
     extension_seconds: float = 0.0  # The part of `deadline` that makes up for failed transfers.
+    quantization: Quantization | None = None  # Its cap is upload_bytes.
 
     def apply_capacity_event(self, event: states.CapacityEvent) -> None:
         try:
@@ -273,7 +275,7 @@ class Job(Struct):
     spec: TaskSpec  # The strictest combination of the members' specs.
     scalars: tuple[str, ...]  # The names that boxes may report.
     download_bytes: int
-    upload_bytes: int
+    upload_bytes: int  # At most, except at a site with min_sum_size.
     model_id: str | None  # None until the merged model is composed.
     model_norm: float
     open_round: Round
@@ -313,6 +315,13 @@ class Job(Struct):
     remote_sums: tuple[PendingSum, ...] = ()  # In the root: RoundCount.pending_sums.
     is_withheld: bool = False  # In another cell: the root may still add a member to it.
     is_stalled: bool = False  # In another cell: the root knows of an unreadable input.
+    # With the `quantized` encoding. refresh_quantization derives the second from the first.
+    quantized_rounds: QuantizedRounds | None = None
+    quantization: Quantization | None = None
+
+    @property
+    def expected_upload_bytes(self) -> int:
+        return self.quantization.expected_bytes if self.quantization else self.upload_bytes
 
     @property
     def lease_limit(self) -> float:

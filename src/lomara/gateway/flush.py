@@ -137,7 +137,7 @@ class GatewayFlushRule(FlushRule):
         )
         seconds = min(send_times, default=now) - now
         if any(ticket.base_version < deadline.latest_version for deadline in deadlines):
-            upload_seconds = size / (ticket.uplink_mbps * BYTES_PER_MEGABIT)
+            upload_seconds = ticket.upload_bytes / (ticket.uplink_mbps * BYTES_PER_MEGABIT)
             return min(seconds, SUPERSEDED_HOLD_FACTOR * upload_seconds)
         return seconds
 

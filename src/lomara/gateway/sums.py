@@ -22,6 +22,7 @@ from lomara.gateway.privacy import (
     omit_rare_heads,
     pool_updates,
 )
+from lomara.gateway.quantized_sums import forward_updates, is_forwarding_smaller, round_sum
 from lomara.gateway.update_store import HeldUpdates, UpdateRecord
 from lomara.protocol import link
 from lomara.protocol.box import Receipt, Rejection
@@ -263,6 +264,19 @@ class GatewaySumWriter(SumWriter):
                 end_time - send_time,
             )
         return stored
+
+    async def _compute_sum(self, batch: Batch[SumKey]) -> memoryview:
+        """Return a dense sum, or a smaller form of one whose updates are `quantized`."""
+        members = [self._members[update.lease] for update in batch.updates]
+        quantization = members[0].ticket.quantization
+        if quantization and self._min_sum_size == 1 and is_forwarding_smaller(members):
+            return await forward_updates(self._context, members)
+        total = await super()._compute_sum(batch)
+        # A private task's bound on each box's influence would not hold for a rounded sum.
+        if quantization and self._min_sum_size > 1 and not quantization.is_clipped:
+            bits = quantization.compute_sum_bits(item.sample_count for item in batch.updates)
+            return await round_sum(self._context, members, total, bits)
+        return total
 
     async def _reserve_members(self, lease_ids: list[str]) -> None:
         """No byte leaves before the leader has reserved every member."""

@@ -346,4 +346,7 @@ class AggregationDispatcher:
         models = [get_blob(self._state, model_id) for model_id in model_ids if model_id]
         trunk = get_blob(self._state, job.trunk_id) if job.trunk_id else None
         round_id = (job.sealed_round or job.open_round).id
-        return ComposeJob(job.name, round_id, job.members, models, trunk, job.spec.encoding)
+        patterns = get_optimizer(self._state, job)[0].buffer_tensors
+        return ComposeJob(
+            job.name, round_id, job.members, models, trunk, job.spec.encoding, patterns
+        )

@@ -4,6 +4,7 @@ import math
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 
+from lomara.core.jobs.quantization import count_upload_bytes
 from lomara.core.observer import StateObserver, StopReason
 from lomara.core.state import ClusterState, Job, Lease
 from lomara.protocol.box import Release
@@ -58,7 +59,7 @@ class _JobUsage:
             seconds = max(self.nominal_seconds, state.time - self.first_start_time)
         self.lease_rate = 1 / max(state.clock.to_real_seconds(seconds), MIN_LEASE_SECONDS)
         download_bytes = estimate_download_bytes(self.job.download_bytes, self.job.spec.encoding)
-        self.byte_rate = self.lease_rate * (download_bytes + self.job.upload_bytes)
+        self.byte_rate = self.lease_rate * (download_bytes + self.job.expected_upload_bytes)
 
 
 @dataclass(slots=True)
@@ -250,5 +251,5 @@ class CreditLedger(StateObserver):
     def _compute_nominal_seconds(self, job: Job, lease: Lease) -> float:
         downlink_mbps = self._state.boxes[lease.box].capacity.downlink_mbps
         download_bytes = estimate_download_bytes(job.download_bytes, job.spec.encoding)
-        transfer = download_bytes / downlink_mbps + lease.upload_bytes / lease.uplink_mbps
+        transfer = download_bytes / downlink_mbps + count_upload_bytes(lease) / lease.uplink_mbps
         return job.spec.train_seconds * lease.work_fraction + transfer / BYTES_PER_MEGABIT

@@ -28,7 +28,7 @@ from lomara.protocol.link import (
     RevokeLease,
     SendSlices,
 )
-from lomara.protocol.tasks import Member, TaskSpec, list_tensor_orders
+from lomara.protocol.tasks import RESIDUAL_ENCODINGS, Member, TaskSpec, list_tensor_orders
 from lomara.protocol.values import get_non_finite_marker
 
 # The largest max_sample_count, which applies to a task that sets none.
@@ -47,7 +47,7 @@ def _create_member(state: ClusterState, spec: TaskSpec, task_id: str) -> Member:
     """
     patterns = spec.head_tensors
     has_own_ids = (task_id, state.history_id) != (UNASSIGNED_TASK_ID, FIRST_HISTORY_ID)
-    if spec.encoding != "native" and has_own_ids:
+    if spec.encoding in RESIDUAL_ENCODINGS and has_own_ids:
         patterns += (f"__task_{task_id}_history_{state.history_id}__",)
     return Member(spec.name, patterns)
 
@@ -69,7 +69,14 @@ def _list_markers(specs: list[TaskSpec]) -> tuple[str, ...]:
 
 
 def _get_terms_key(lease: Lease) -> Hashable:
-    return lease.job, lease.task_ids, lease.record_indexes, lease.model_id, lease.base_versions
+    return (
+        lease.job,
+        lease.task_ids,
+        lease.record_indexes,
+        lease.model_id,
+        lease.base_versions,
+        lease.quantization,
+    )
 
 
 def _create_terms(state: ClusterState, lease: Lease) -> LeaseTerms:
@@ -89,6 +96,7 @@ def _create_terms(state: ClusterState, lease: Lease) -> LeaseTerms:
         tensor_orders=list_tensor_orders(specs),
         scalars=list_scalars(specs) + _list_markers(specs),
         encoding=spec.encoding,
+        quantization=lease.quantization,
         train_seconds=spec.train_seconds,
         model=get_blob(state, lease.model_id),
         limits=_create_lease_limits(state, lease),

@@ -9,6 +9,7 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct
 
 from lomara.protocol.errors import ErrorCode
+from lomara.protocol.quantization import Quantization
 from lomara.protocol.tasks import (
     BUNDLE_PREFIX,
     Encoding,
@@ -48,6 +49,7 @@ LeaseOutcome = Literal["uploaded", "evaluated", "revoked", "expired", "failed", 
 CONFIG_LISTS_FEATURE = "config_lists"
 CLIPPING_FEATURE = "clipping"
 TENSOR_ORDER_FEATURE = "tensor_order"
+QUANTIZED_FEATURE = "quantized"
 EXTENSION_FEATURE = "extension"  # The box may send Extend.
 
 
@@ -115,6 +117,7 @@ class Release(Message, tag="release", forbid_unknown_fields=True, omit_defaults=
     # Only for a grant with `patches`, and from a box that has a cache.
     download_bytes: NonNegativeInt | None = None
     patch_count: NonNegativeInt = 0  # Of the patches that gave the base model.
+    upload_bytes: NonNegativeInt | None = None  # Only for a grant with `quantization`.
 
     @property
     def active_seconds(self) -> float:
@@ -232,6 +235,7 @@ class Grant(Message, tag="grant"):
     max_extension_seconds: float = 0.0  # 0: the box sends no Extend.
     # The chain that ends with the base model. If not None, later grants may patch this model.
     patches: tuple[GrantedPatch, ...] | None = None
+    quantization: Quantization | None = None  # With the `quantized` encoding.
 
     @property
     def bundle(self) -> str | None:

@@ -25,12 +25,14 @@ from lomara.protocol.gateways import MAX_SUM_SIZE
 from lomara.protocol.health import WorkerHealth
 from lomara.protocol.limits import NormExcess, UpdateLimits
 from lomara.protocol.patches import VersionPatch
+from lomara.protocol.quantization import Quantization
 from lomara.protocol.statistics import StatisticsPlan
 from lomara.protocol.tasks import (
     Encoding,
     Member,
     OptimizerSpec,
     PrivacySpec,
+    QuantizedSize,
     TensorOrders,
     TrainerConfig,
 )
@@ -215,6 +217,7 @@ class JobComposed(Tagged):
     round_id: int
     model: Blob
     update_bytes: int = 0  # The size of one encoded update. 0: unknown.
+    quantized_size: QuantizedSize | None = None
 
 
 class OrderFailed(Tagged):
@@ -329,6 +332,7 @@ class LeaseTerms(Record):
     tensor_orders: TensorOrders | None = None
     # The chain that ends with `model`. None: no later version will be a patch of it.
     patches: tuple[VersionPatch, ...] | None = None
+    quantization: Quantization | None = None
 
 
 class LeaseOrder(Record):
@@ -507,6 +511,7 @@ class ComposeJob(Tagged):
     models: list[Blob]  # One per member.
     trunk: Blob | None = None  # A model whose trunk replaces that of the first.
     encoding: Encoding | None = None  # None from a leader of an earlier release.
+    buffer_tensors: tuple[str, ...] = ()  # The patterns of the statistics.
 
 
 class CopyBlob(Tagged):

@@ -1,15 +1,20 @@
 """The rates and sizes of `quantized` updates. journal/update-codec.md has the measurements."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 from msgspec import Struct
+
+from lomara.protocol.tasks import QuantizedSize, TaskSpec
+from lomara.protocol.values import Record
 
 # The default rate is the least of these with which a round's updates have this many bits together.
 DEFAULT_RATES = (0.25, 0.5, 1.0, 2.0, 4.0)
 ROUND_BITS_PER_PARAMETER = 12.0
 # Clipping the decoded update also shrinks its signal, by 1% at this rate and by 60% at 0.25.
 PRIVATE_BITS_PER_PARAMETER = 4.0
+# Updates of few bits set mostly different elements, so their sum would show each of them.
+POOLED_BITS_PER_PARAMETER = 4.0
 MAX_BITS_PER_PARAMETER = 16.0
 # An update's rate follows its weight over the job's mean weight, within these bounds.
 MIN_WEIGHT_RATIO = 1 / 8
@@ -18,14 +23,12 @@ MAX_WEIGHT_RATIO = 4.0
 _CAP_FACTOR = 1.125
 
 
-class QuantizedSize(Struct, frozen=True):
-    """What the size of a model's update depends on, besides its rate."""
+class QuantizedRounds(Record):
+    """What a job's rate and sizes follow from, besides its spec. The means are 0 at first."""
 
-    value_count: int  # Those that are rounded.
-    fixed_bytes: int  # The headers, and the exact tensors without compression.
-
-    def estimate_bytes(self, bits_per_parameter: float) -> int:
-        return self.fixed_bytes + math.ceil(self.value_count * bits_per_parameter / 8)
+    size: QuantizedSize
+    mean_weight: float = 0.0  # Of an update in its recent rounds.
+    update_count: float = 0.0  # From count_effective_updates, for those rounds.
 
 
 class Quantization(Struct, frozen=True):
@@ -36,26 +39,35 @@ class Quantization(Struct, frozen=True):
     expected_bytes: int  # Of an update of mean_weight.
     mean_weight: float = 0.0  # 0: unknown, so every update has bits_per_parameter.
     max_weight: int = 10**15  # An update's weight is its sample count, up to this.
-    # Whether it may send only every k-th value. In a sum, such updates could be told apart.
-    allows_strides: bool = True
+    # Above 0 at a site with min_sum_size. Every update then has at least this rate, and no stride.
+    min_bits_per_parameter: float = 0.0
+    is_clipped: bool = False  # A private task's norm limit applies to the decoded update.
 
     def compute_bits(self, sample_count: int) -> float:
         """Return the rate of an update of sample_count samples."""
-        if not self.mean_weight:
-            return self.bits_per_parameter
-        ratio = min(sample_count, self.max_weight) / self.mean_weight
+        rate = scale_rate(self.bits_per_parameter, self._compute_weight_ratio(sample_count))
+        return max(rate, self.min_bits_per_parameter)
+
+    def compute_sum_bits(self, sample_counts: Iterable[int]) -> float:
+        """Return the rate at which a sum has the noise that its updates would have separately."""
         return scale_rate(
-            self.bits_per_parameter, min(max(ratio, MIN_WEIGHT_RATIO), MAX_WEIGHT_RATIO)
+            self.bits_per_parameter, sum(map(self._compute_weight_ratio, sample_counts))
         )
+
+    def _compute_weight_ratio(self, sample_count: int) -> float:
+        if not self.mean_weight:
+            return 1.0
+        ratio = min(sample_count, self.max_weight) / self.mean_weight
+        return min(max(ratio, MIN_WEIGHT_RATIO), MAX_WEIGHT_RATIO)
 
     def compute_noise_factor(self, sample_count: int) -> float:
         """Return the largest ratio of an update's decoded norm to the norm that it declares."""
-        return compute_noise_factor(self.compute_bits(sample_count))
+        return 1.0 if self.is_clipped else compute_noise_factor(self.compute_bits(sample_count))
 
 
 def compute_noise_factor(bits_per_parameter: float) -> float:
     """Normally distributed values, which round worst, have 70% to 90% of this factor."""
-    return 1.125 * math.sqrt(1 + 4 / (2**bits_per_parameter - 1) / 1.5)
+    return 1.125 * math.sqrt(1 + 2.75 / (2**bits_per_parameter - 1))
 
 
 def scale_rate(bits_per_parameter: float, ratio: float) -> float:
@@ -73,6 +85,15 @@ def choose_default_rate(update_count: float) -> float:
     return DEFAULT_RATES[-1]
 
 
+def choose_rate(spec: TaskSpec, update_count: float = 0.0) -> float:
+    """Return a task's rate. update_count is that of its last round, or 0 before the first."""
+    if spec.bits_per_parameter is not None:
+        return spec.bits_per_parameter
+    if spec.privacy is not None:
+        return PRIVATE_BITS_PER_PARAMETER
+    return choose_default_rate(min(update_count or spec.min_updates, spec.target_count or math.inf))
+
+
 def count_effective_updates(weights: Sequence[float]) -> float:
     """Return how many equal updates have a mean with as much noise as that of these weights."""
     mean_weight = math.fsum(weights) / len(weights)
@@ -86,14 +107,20 @@ def create_quantization(
     mean_weight: float = 0.0,
     max_weight: int | None = None,
     *,
-    allows_strides: bool = True,
+    is_pooled: bool = False,
+    is_clipped: bool = False,
 ) -> Quantization:
+    """is_pooled: the update goes to a gateway with min_sum_size."""
+    min_rate = 0.0
+    if is_pooled:  # A private task's sum is not rounded again, so its members must be finer.
+        min_rate = MAX_BITS_PER_PARAMETER if is_clipped else POOLED_BITS_PER_PARAMETER
     max_rate = scale_rate(bits_per_parameter, MAX_WEIGHT_RATIO if mean_weight else 1.0)
     return Quantization(
         bits_per_parameter,
-        max_bytes=size.estimate_bytes(_CAP_FACTOR * max_rate),
-        expected_bytes=size.estimate_bytes(bits_per_parameter),
+        max_bytes=size.estimate_bytes(_CAP_FACTOR * max(max_rate, min_rate)),
+        expected_bytes=size.estimate_bytes(max(bits_per_parameter, min_rate)),
         mean_weight=mean_weight,
         max_weight=max_weight or 10**15,
-        allows_strides=allows_strides,
+        min_bits_per_parameter=min_rate,
+        is_clipped=is_clipped,
     )

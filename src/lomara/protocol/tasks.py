@@ -20,7 +20,8 @@ from lomara.protocol.values import (
     Record,
 )
 
-Encoding = Literal["native", "bfloat16", "int8"]
+Encoding = Literal["native", "bfloat16", "int8", "quantized"]
+RESIDUAL_ENCODINGS = ("bfloat16", "int8")  # A box carries their rounding errors to its next update.
 TaskStatus = Literal["running", "paused", "cancelled", "finished"]
 ConfigScalar = bool | int | float | str
 TrainerConfig = dict[str, ConfigScalar | list[ConfigScalar | list[ConfigScalar]]]
@@ -103,8 +104,12 @@ class TaskSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     variance_tensors: tuple[str, ...] | None = None
     # Every tensor name, for a trainer that reads by position. None: as the model declares it.
     tensor_order: Annotated[tuple[str, ...], Meta(min_length=1)] | None = None
+    # Of a `quantized` update of mean weight. None: it follows the number of updates in a round.
+    bits_per_parameter: Annotated[float, Meta(ge=0.01, le=16)] | None = None
 
     def __post_init__(self) -> None:
+        if self.bits_per_parameter is not None and self.encoding != "quantized":
+            raise ValueError('key `bits_per_parameter`: expected only with encoding = "quantized"')
         if self.trainer is None and self.bundle is None:
             raise ValueError("missing key `trainer`: expected it or `bundle`")
         if self.trainer is not None and self.bundle is not None:
@@ -165,10 +170,20 @@ class PrivacyBudget(Record):
         return self.epsilons[bisect_left(self.epsilons, (version,))][1] if version else 0.0
 
 
+class QuantizedSize(Record):
+    """What the size of a model's `quantized` update depends on, besides its rate."""
+
+    value_count: int  # Those that are rounded.
+    fixed_bytes: int  # The headers, and the exact tensors without compression.
+
+    def estimate_bytes(self, bits_per_parameter: float) -> int:
+        return self.fixed_bytes + math.ceil(self.value_count * bits_per_parameter / 8)
+
+
 class ModelInfo(Record):
     """Facts about an initial model and its task, computed once at submission."""
 
-    update_bytes: int  # One encoded update on the wire.
+    update_bytes: int  # One encoded update on the wire. With `quantized`, as with `native`.
     parameter_count: int
     norm: float  # L2 norm of the floating-point tensors.
     trunk_update_bytes: int = 0
@@ -190,6 +205,8 @@ class ModelInfo(Record):
     # has one of the repetition's earlier_digests.
     content_digest: str = ""
     earlier_digests: tuple[str, ...] = ()
+    quantized_size: QuantizedSize | None = None  # With any encoding. None from an earlier release.
+    trunk_quantized_size: QuantizedSize | None = None
 
 
 class Member(Struct, frozen=True):

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from lomara.protocol.box import Capacity
 
 # A lower bound on an update's size over its model's size, by encoding.
-MIN_UPDATE_FRACTIONS = {"native": 0.9, "bfloat16": 0.2, "int8": 0.1}
+MIN_UPDATE_FRACTIONS = {"native": 0.9, "bfloat16": 0.2, "int8": 0.1, "quantized": 0.0}
 
 
 def get_max_uplink(capacity: Capacity, granted_mbps: float, is_uplink_fixed: bool) -> float:

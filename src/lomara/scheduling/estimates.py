@@ -4,11 +4,13 @@ import math
 from collections.abc import Sequence
 from statistics import median_low
 
+from lomara.core.jobs.quantization import count_upload_bytes
 from lomara.protocol.box import Release
 from lomara.scheduling import policy
 from lomara.scheduling.fleet import BoxState, HeldLease
 from lomara.scheduling.jobs import JobState
 from lomara.scheduling.ledger import WINDOW_SECONDS
+from lomara.scheduling.requirements import MEGABITS_PER_BYTE
 
 
 def estimate_fixed_seconds(box: BoxState, job: JobState, work_fraction: float) -> float:
@@ -62,13 +64,16 @@ def record_release(box: BoxState, held: HeldLease, release: Release, now: float)
     job, lease, is_complete = held.job, held.lease, release.outcome == "uploaded"
     run_seconds = max(held.get_run_seconds(min(now, lease.deadline)), 1e-9)
     train_seconds, upload_seconds = release.train_seconds, release.upload_seconds
+    megabits = job.upload_megabits
+    if lease.quantization:
+        megabits = count_upload_bytes(lease, release) * MEGABITS_PER_BYTE
     if is_complete:
         ratio = min(run_seconds / (held.planned_seconds + 1e-9), policy.SAFE_MARGIN)
         job.duration_factor += (ratio - job.duration_factor) / policy.HISTORY_LENGTH
         if not (train_seconds or upload_seconds or release.download_seconds):
             # The site's policy withholds timings, so training took what the transfers leave.
             allowed = count_megabits(held, 0.0, run_seconds, box.uplink_limit) + 1e-9
-            train_seconds = run_seconds * (1 - job.upload_megabits / allowed)
+            train_seconds = run_seconds * (1 - megabits / allowed)
             train_seconds -= estimate_fixed_seconds(box, job, 0.0)
     train_seconds /= lease.work_fraction
     if train_seconds >= policy.MIN_MEASURED_SECONDS and (
@@ -82,7 +87,7 @@ def record_release(box: BoxState, held: HeldLease, release: Release, now: float)
     allowed = count_megabits(held, run_seconds - upload_seconds, run_seconds, math.inf)
     # An expired upload would not have ended by the deadline.
     seconds = upload_seconds if is_complete else upload_seconds + max(0.0, lease.deadline - now)
-    rate = job.upload_megabits / seconds
+    rate = megabits / seconds
     if rate * policy.ESTIMATE_TOLERANCE < allowed / upload_seconds:
         bound = min(box.uplink_limit, rate / policy.ESTIMATE_TOLERANCE)
         box.uplink_limit = rate if is_complete else bound

@@ -1,5 +1,6 @@
 """The scheduler's view of one job."""
 
+import dataclasses
 import math
 from collections import Counter
 
@@ -33,13 +34,13 @@ class JobState:
         # From the spec.
         spec = job.spec
         download_bytes = estimate_download_bytes(job.download_bytes, spec.encoding)
-        sizes = (download_bytes, job.upload_bytes)
+        sizes = (download_bytes, job.expected_upload_bytes)
         self.requirements = Requirements(spec, job.tenants, job.tasks, *sizes)
         self.compute_units = spec.compute_units
         self.declared_uplink = spec.uplink_mbps or 0.0
         self.download_megabits = download_bytes * MEGABITS_PER_BYTE  # The mean over leases.
         self.downloads = DownloadEstimates(job)
-        self.upload_megabits = job.upload_bytes * MEGABITS_PER_BYTE
+        self.upload_megabits = job.expected_upload_bytes * MEGABITS_PER_BYTE
         self.has_rounds = spec.max_versions != 0  # Otherwise it only evaluates.
         self.min_updates = spec.min_updates if self.has_rounds else 0
         self._member_minimums: dict[str, int] = {}  # By task.
@@ -121,6 +122,16 @@ class JobState:
         change = slot_count - self.ledger.entitled_slot_count
         self.started_seconds += change * min(now - self.open_time, self.quota_seconds)
         self.ledger.set_entitlement(slot_count, now)
+
+    def update_upload_size(self) -> bool:
+        """Follow a `quantized` job's rate. Return whether `requirements` is out of date."""
+        self.upload_megabits = self.job.expected_upload_bytes * MEGABITS_PER_BYTE
+        return self.requirements.upload_bytes != self.job.expected_upload_bytes
+
+    def refresh_requirements(self) -> None:
+        """Only between two solutions, because each finds a job's supply by its requirements."""
+        if self.requirements.upload_bytes != (size := self.job.expected_upload_bytes):
+            self.requirements = dataclasses.replace(self.requirements, upload_bytes=size)
 
     def update_times(self, state: ClusterState) -> None:
         job, spec, now = self.job, self.job.spec, state.time

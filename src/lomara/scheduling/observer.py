@@ -257,6 +257,7 @@ class SchedulingObserver(StateObserver):
         is_waiting = is_waiting_for_members(job) or bool(find_unreadable_inputs(self.state, job))
         if is_waiting != state.is_waiting:
             state.is_waiting, self._are_jobs_changed = is_waiting, True
+        self._are_jobs_changed |= state.update_upload_size() and state.index >= 0
         self._are_delays_due |= job.open_round.open_time != state.open_time
         state.update_times(self.state)
         state.search_count = -1

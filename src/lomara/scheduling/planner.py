@@ -114,6 +114,8 @@ class Planner:
     def _solve(self, *, is_urgent: bool) -> Generator[float, None, None]:
         """If `is_urgent`, an estimate serves until the exact solution is ready."""
         state, jobs, old = self._state, self._fleet.jobs, self.supply_table
+        for job in jobs:
+            job.refresh_requirements()
         needed = [job.requirements for job in jobs]
         drift = (self._fleet.change_count - old.fleet.change_count) / max(len(old.fleet.uplinks), 1)
         # A supply table cannot forget a job, so it is replaced when one leaves.

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from lomara.protocol.box import (
     CLIPPING_FEATURE,
     CONFIG_LISTS_FEATURE,
+    QUANTIZED_FEATURE,
     TENSOR_ORDER_FEATURE,
     Capacity,
     Grant,
@@ -164,7 +165,12 @@ class Policy(_Table):
                 self.capacity.slot_count if suspended_count is None else suspended_count
             ),
             borrows_uplink=self.capacity.borrow_uplink,
-            features=(CONFIG_LISTS_FEATURE, CLIPPING_FEATURE, TENSOR_ORDER_FEATURE),
+            features=(
+                CONFIG_LISTS_FEATURE,
+                CLIPPING_FEATURE,
+                TENSOR_ORDER_FEATURE,
+                QUANTIZED_FEATURE,
+            ),
             privacy=self.privacy,
             bundles=self.bundles.list_keys() if self.bundles else (),
         )

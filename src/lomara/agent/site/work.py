@@ -28,13 +28,15 @@ from lomara.agent.work import HeldOutMetrics, ScalarsByTask, Update, WorkError, 
 from lomara.protocol.box import Grant
 from lomara.protocol.clock import ClusterClock
 from lomara.protocol.errors import LomaraError
+from lomara.protocol.tasks import RESIDUAL_ENCODINGS
 from lomara.protocol.tensors import (
     compute_digest,
     get_update_layout,
     parse_layout,
     serialize_tensors,
 )
-from lomara.protocol.tensors.clipping import clip_update
+from lomara.protocol.tensors.clipping import clip_stream, clip_update
+from lomara.protocol.tensors.quantized import read_chunks
 from lomara.protocol.uplink import MIN_UPDATE_FRACTIONS
 from lomara.protocol.values import BYTES_PER_MEGABIT, SLOW_IMPORT_ERROR
 from lomara.runtime.files import map_file, write_file_atomically
@@ -117,7 +119,7 @@ class TrainerWork:
             await self._wait_for_import()
             if not self._grant.train:
                 return WorkResult(metrics=await self._evaluate_model())
-            if self._grant.encoding != "native":
+            if self._grant.encoding in RESIDUAL_ENCODINGS:
                 await self._prepare_residual()
             reply = await self._run_trainer(train=True)
             summary, result.member_error_type = reply.update, reply.member_error_type
@@ -130,6 +132,10 @@ class TrainerWork:
         if result.member_error_type is not None and not had_member_failed:
             # A retry may succeed, but an upload ends the box's training of this base version.
             raise WorkError(result.member_error_type)
+        if self._grant.quantization:
+            await asyncio.to_thread(self._check_stream, self._grant.quantization.max_bytes)
+        else:
+            self._check_header()
         result.update = self._load_update(summary)
         if (privacy := self._grant.privacy) is not None:
             result = WorkResult()
@@ -235,19 +241,33 @@ class TrainerWork:
             data_options=dataset.options,
             scalar_names=self._scalar_names,
             encoding=grant.encoding,
+            quantization=grant.quantization,
             work_fraction=grant.work_fraction,
             train=train,
             measure_affinity=self._measure_affinity,
             buffer_tensors=grant.buffer_tensors,
         )
 
-    def _load_update(self, summary: UpdateSummary) -> Update:
+    def _check_header(self) -> None:
         """Require the one header that the base model implies, which leaves no room for text."""
-        model_layout = parse_layout(map_file(self._model_path))
-        layout = get_update_layout(model_layout, self._grant.encoding)
-        content = memoryview(map_file(self._files.directory / UPDATE_FILE_NAME))
+        layout = get_update_layout(parse_layout(map_file(self._model_path)), self._grant.encoding)
+        content = map_file(self._files.directory / UPDATE_FILE_NAME)
         if len(content) != layout.size or content[: len(layout.header)] != layout.header:
             raise WorkError("invalid_tensors")
+
+    def _check_stream(self, max_bytes: int) -> None:
+        """Require a stream that decodes to the model's tensors, and has nothing else."""
+        content = map_file(self._files.directory / UPDATE_FILE_NAME)
+        if len(content) > max_bytes:
+            raise WorkError("invalid_tensors")
+        try:
+            for _ in read_chunks(content, parse_layout(map_file(self._model_path)), max_bytes):
+                pass
+        except LomaraError as error:
+            raise WorkError("invalid_tensors") from error
+
+    def _load_update(self, summary: UpdateSummary) -> Update:
+        content = memoryview(map_file(self._files.directory / UPDATE_FILE_NAME))
         affinity = summary.affinity if self._measure_affinity else None
         member_count = len(self._grant.members)
         if affinity is not None and list(map(len, affinity)) != [member_count] * member_count:
@@ -262,8 +282,13 @@ class TrainerWork:
             raise WorkError("no_samples")
         path = self._files.directory / UPDATE_FILE_NAME
         content = memoryview(bytearray(map_file(path)))
-        is_scaled = clip_update(content, parse_layout(map_file(self._model_path)), clip_norm)
-        if is_scaled and (residual_path := path.with_name(RESIDUAL_FILE_NAME)).exists():
+        layout, residual_path = (
+            parse_layout(map_file(self._model_path)),
+            path.with_name(RESIDUAL_FILE_NAME),
+        )
+        if self._grant.quantization:
+            content = memoryview(clip_stream(content, layout, clip_norm))
+        elif clip_update(content, layout, clip_norm) and residual_path.exists():
             # The rounding error of the unclipped delta can exceed clip_norm by any factor.
             write_file_atomically(residual_path, serialize_tensors({}))
         path.unlink()  # The trainer may still have it open.

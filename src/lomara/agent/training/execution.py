@@ -7,7 +7,7 @@ import math
 import operator
 import re
 import sys
-from collections.abc import Callable, Container, Mapping
+from collections.abc import Callable, Mapping
 from pathlib import Path
 from typing import TypeVar
 
@@ -17,36 +17,28 @@ import numpy as np
 from lomara.agent.training.loading import Trainer, is_forked_child
 from lomara.agent.training.messages import (
     MODEL_FILE_NAME,
-    RESIDUAL_FILE_NAME,
-    UPDATE_FILE_NAME,
     EvaluationSummary,
     UpdateSummary,
     WorkReply,
     WorkRequest,
 )
 from lomara.agent.training.naming import arrange_tensors, convert_trained_model, read_task_naming
+from lomara.agent.training.output import check_trained_model, write_update
 from lomara.agent.work import WorkError
 from lomara.grouping.affinity import measure_cosine_affinity
 from lomara.protocol.error_advice import TENSOR_ORDER_ERROR
-from lomara.protocol.errors import LomaraError
-from lomara.protocol.tasks import Encoding
 from lomara.protocol.tensors import (
     Array,
-    Buffer,
-    EncodedUpdate,
     combine_member_tensors,
-    compute_digest,
-    encode_update,
     parse_job_name,
     parse_layout,
     select_member_tensors,
-    serialize_tensors,
     view_tensors,
 )
 from lomara.protocol.tensors.normalization import is_statistic
 from lomara.protocol.tensors.positions import TensorOrderError, check_returned_arrays
 from lomara.protocol.values import MAX_SCALAR_MAGNITUDE, NonNegativeInt, get_non_finite_marker
-from lomara.runtime.files import map_file, write_file_atomically
+from lomara.runtime.files import map_file
 from lomara.trainer import (
     EvaluationResult,
     MergedResult,
@@ -192,7 +184,7 @@ class Execution:
             check_returned_arrays(received, trained.model)
             if is_merged:
                 # Invalid tensors must fail this member before they enter the mean trunk.
-                _encode_update(serialize_tensors(self._load_stored_tensors(task)), model)
+                check_trained_model(self._load_stored_tensors(task), model)
                 # The trainer may reuse its tensors for the next member.
                 model = {name: array.copy() for name, array in model.items()}
             scalars[task] = self._copy_scalars(task, trained)
@@ -248,20 +240,10 @@ class Execution:
             if counts[task] == 0 and len(models) > 1:  # Its head may not be finite.
                 stored = self._load_stored_tensors(task)
                 model.update({name: stored[name] for name in stored.keys() - self._trunk_names})
-        residual = _load_residual(Path(request.residual_path))
         trained = combine_member_tensors(models, request.members)
-        statistic_names = {
-            name
-            for name in trained
-            if is_statistic(parse_job_name(name, request.members)[1], request.buffer_tensors)
-        }
-        update = _encode_update(self._base, trained, request.encoding, residual, statistic_names)
-        (self._directory / UPDATE_FILE_NAME).write_bytes(update.data)
-        if update.residual:
-            next_residual = serialize_tensors(update.residual)
-            write_file_atomically(self._directory / RESIDUAL_FILE_NAME, next_residual)
+        digest = write_update(request, self._base, trained, max(counts.values()))
         return UpdateSummary(
-            compute_digest(update.data),
+            digest,
             max(counts.values()),
             self._select_scalars({x: item for x, item in result.scalars.items() if counts.get(x)}),
             self._convert_affinity(result) if request.measure_affinity else None,
@@ -302,31 +284,6 @@ def _convert_count(sample_count: int) -> int:
     except msgspec.ValidationError as error:
         raise WorkError("invalid_result") from error
     return count
-
-
-def _encode_update(
-    base: Buffer,
-    trained: Mapping[str, Array],
-    encoding: Encoding = "native",
-    residual: Mapping[str, Array] | None = None,
-    statistic_names: Container[str] = (),
-) -> EncodedUpdate:
-    try:
-        return encode_update(base, trained, encoding, residual, statistic_names)
-    except LomaraError as error:
-        raise WorkError("invalid_tensors") from error
-
-
-def _load_residual(path: Path) -> dict[str, Array] | None:
-    """Only an acknowledged update replaces the file, so a damaged one must not fail the lease."""
-    try:
-        residual = view_tensors(map_file(path)) if path.exists() else {}
-        if not all(np.isfinite(tensor).all() for tensor in residual.values()):
-            raise ValueError("it has NaN or infinity")
-        return residual
-    except (OSError, ValueError, LomaraError) as error:
-        logger.warning("ignored the unreadable residual %s: %s", path, error)
-        return None
 
 
 def _average_integers(base: Array, tensors: list[Array]) -> Array:

@@ -3,6 +3,7 @@
 from msgspec import Struct
 
 from lomara.agent.training.sources import Signature
+from lomara.protocol.quantization import Quantization
 from lomara.protocol.tasks import Encoding, Member, TensorOrders, TrainerConfig
 from lomara.protocol.values import (
     Affinity,
@@ -35,6 +36,7 @@ class WorkRequest(Struct, kw_only=True):
     measure_affinity: bool
     buffer_tensors: tuple[str, ...]
     tensor_orders: TensorOrders = {}
+    quantization: Quantization | None = None
 
 
 class UpdateSummary(Struct):

@@ -49,6 +49,7 @@ def _define_job(state: ClusterState, job: Job) -> JobDefinition:
         spec=job.spec,
         download_bytes=job.download_bytes,
         upload_bytes=job.upload_bytes,
+        quantized_rounds=job.quantized_rounds,
         model_id=job.model_id,
         model_norm=job.model_norm,
         patches=job.patches,

@@ -9,6 +9,7 @@ from lomara.core.commands import EnrolBox, SetDraining, SetRevoked, SetSiteRules
 from lomara.core.state import ManifestEntry, Mean, SiteMeans, StoredPatch, Sum, TaskKey
 from lomara.protocol.api import TaskChange
 from lomara.protocol.link import Tagged
+from lomara.protocol.quantization import QuantizedRounds
 from lomara.protocol.site_api import SiteRules
 from lomara.protocol.tasks import ModelInfo, TaskSpec, TaskStatus
 from lomara.protocol.values import Blob, Record
@@ -54,6 +55,7 @@ class JobDefinition(Record):
     spec: TaskSpec
     download_bytes: int
     upload_bytes: int
+    quantized_rounds: QuantizedRounds | None
     model_id: str | None
     model_norm: float
     patches: list[StoredPatch]

@@ -16,6 +16,7 @@ from lomara.core.context import Context
 from lomara.core.jobs.composition import create_child, create_job, list_scalars, remove_job
 from lomara.core.jobs.demand import get_latest_version, refresh_demand
 from lomara.core.jobs.patches import drop_patches
+from lomara.core.jobs.quantization import refresh_quantization
 from lomara.core.leases.lifecycle import get_job_leases, revoke_lease
 from lomara.core.rounds.publication import end_sealed_round
 from lomara.core.rounds.reopening import rebuild_round, revoke_lost_leases
@@ -180,6 +181,8 @@ def _copy_fields(context: Context, job: Job, definition: JobDefinition) -> None:
     job.patches = definition.patches
     job.spec, job.measure_affinity = definition.spec, definition.measure_affinity
     job.download_bytes, job.upload_bytes = definition.download_bytes, definition.upload_bytes
+    job.quantized_rounds = definition.quantized_rounds
+    refresh_quantization(job)
     job.is_withheld, job.is_stalled = definition.is_withheld, definition.has_unreadable_inputs
     set_medians(context, job, definition.medians)
 

@@ -14,6 +14,11 @@ from lomara.core.context import Context
 from lomara.core.jobs.demand import is_waiting_for_members, refresh_demand
 from lomara.core.jobs.families import has_started
 from lomara.core.jobs.patches import drop_patches
+from lomara.core.jobs.quantization import (
+    combine_quantized_sizes,
+    estimate_job_sizes,
+    refresh_quantization,
+)
 from lomara.core.leases.lifecycle import get_job_leases
 from lomara.core.rounds.sealing import (
     advance_round,
@@ -24,6 +29,7 @@ from lomara.core.rounds.sealing import (
 from lomara.core.state import ClusterState, Job, Round, Task
 from lomara.core.updates.limits import review_limits
 from lomara.protocol.link import JobComposed
+from lomara.protocol.quantization import QuantizedRounds
 from lomara.protocol.tasks import STANDARD_SCALARS, Member, TaskSpec
 
 Limit = TypeVar("Limit", int, float)
@@ -94,9 +100,8 @@ def create_job(state: ClusterState, task_names: Sequence[str]) -> Job:
     """Register a job of these tasks. The caller completes it, then calls refresh_demand."""
     tasks = [state.tasks[name] for name in task_names]
     spec = create_job_spec(tasks)
-    shared_bytes = (len(tasks) - 1) * tasks[0].info.trunk_update_bytes
-    upload_bytes = sum(task.info.update_bytes for task in tasks) - shared_bytes
-    model_bytes_per_update_byte = tasks[0].versions[-1].size / tasks[0].info.update_bytes
+    infos = [task.info for task in tasks]
+    download_bytes, upload_bytes = estimate_job_sizes(spec, infos, tasks[0].versions[-1].size)
     tenants = tuple(task.spec.tenant for task in tasks)
     job = Job(
         name="+".join(task_names),
@@ -105,7 +110,7 @@ def create_job(state: ClusterState, task_names: Sequence[str]) -> Job:
         tenants=tenants,
         spec=spec,
         scalars=list_scalars([task.spec for task in tasks]),
-        download_bytes=round(upload_bytes * model_bytes_per_update_byte),
+        download_bytes=download_bytes,
         upload_bytes=upload_bytes,
         model_id=tasks[0].versions[-1].model_id if len(tasks) == 1 else None,
         model_norm=max(task.info.norm for task in tasks),
@@ -115,6 +120,9 @@ def create_job(state: ClusterState, task_names: Sequence[str]) -> Job:
         quota=Quota() if state.has_cells else None,
     )
     job.norms.parameter_count = sum(task.info.parameter_count for task in tasks)
+    if spec.encoding == "quantized":
+        job.quantized_rounds = QuantizedRounds(combine_quantized_sizes(infos))
+        refresh_quantization(job)
     state.jobs[job.name] = job
     retain_blob(state, job.model_id)
     for task in tasks:
@@ -161,6 +169,9 @@ def set_composed_model(context: Context, report: JobComposed) -> None:
     job.download_bytes = report.model.size
     if report.update_bytes:
         job.upload_bytes = report.update_bytes
+    if job.quantized_rounds and report.quantized_size:
+        job.quantized_rounds = replace(job.quantized_rounds, size=report.quantized_size)
+        refresh_quantization(job)
     # Orders are identified by round ID, and the round's aggregation is a different order.
     (job.sealed_round or job.open_round).id = create_round(context.state).id
     refresh_demand(context, job, changed=True)
@@ -245,6 +256,9 @@ def create_child(state: ClusterState, parent: Job, group: list[str]) -> Job:
     child.empty_members = dict(parent.empty_members)
     child.invalid_boxes = set(parent.invalid_boxes)
     child.mean_patch_count = parent.mean_patch_count
+    if parent.quantized_rounds and child.quantized_rounds:
+        child.quantized_rounds = replace(parent.quantized_rounds, size=child.quantized_rounds.size)
+        refresh_quantization(child)
     child.abort_count = parent.abort_count
     child.reopening, child.remote_sums = parent.reopening, parent.remote_sums
     child.model_norm = parent.model_norm

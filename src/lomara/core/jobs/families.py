@@ -16,7 +16,15 @@ MAX_FAMILY_SIZE = 64
 # Real seconds for which a family's new job takes further members, in a cluster of several cells.
 JOIN_SECONDS = 5.0
 # One lease and one aggregation serve every member, so these keys cannot differ.
-SHARED_KEYS = ("dataset", "trainer", "bundle", "optimizer", "encoding", "max_versions")
+SHARED_KEYS = (
+    "dataset",
+    "trainer",
+    "bundle",
+    "optimizer",
+    "encoding",
+    "bits_per_parameter",
+    "max_versions",
+)
 
 
 def get_active_members(state: ClusterState, family: str) -> list[Task]:

@@ -11,6 +11,7 @@ from lomara.core.evaluations.retries import record_missing_result
 from lomara.core.evaluations.state import VersionKey
 from lomara.core.jobs.demand import get_latest_version
 from lomara.core.jobs.patches import record_patch_count
+from lomara.core.jobs.quantization import choose_lease_quantization
 from lomara.core.leases.states import DECIDED_STATES, RUNNING_STATES, SLICE_STATES
 from lomara.core.observer import StopReason
 from lomara.core.state import CAPACITY_TOLERANCE, Box, ClusterState, Job, Lease, Task
@@ -120,6 +121,8 @@ def grant_lease(context: Context, grant: GrantLease) -> Lease:
         measure_affinity=train and job.measure_affinity and len(job.tasks) > 1,
     )
     lease.task_ids, lease.serial = task_ids, box.serial
+    if train and (quantization := choose_lease_quantization(state, job, box)):
+        lease.quantization, lease.upload_bytes = quantization, quantization.max_bytes
     lease.record_indexes = tuple([record_lease(state, state.tasks[x], box.site) for x in tasks])
     box.next_sequence += 1
     box.leases[lease.id] = lease

@@ -5,6 +5,7 @@ from lomara.core.context import Context
 from lomara.core.jobs.demand import finish_if_complete, refresh_demand
 from lomara.core.jobs.families import record_affinity
 from lomara.core.jobs.patches import append_patch
+from lomara.core.jobs.quantization import record_round_weights
 from lomara.core.rounds.learning_rates import compute_recent_staleness
 from lomara.core.rounds.sealing import advance_round
 from lomara.core.state import ClusterState, Job, Round, RoundSummary, Task, Version
@@ -70,6 +71,7 @@ def publish_round(context: Context, report: RoundAggregated) -> None:
     job.recent_staleness = compute_recent_staleness(
         job.spec.optimizer, job.recent_staleness, sealed.entries
     )
+    record_round_weights(job, sealed)
     job.stored_base_versions = report.stored_base_versions or ()
     job.may_have_statistics = report.stored_base_versions is not None
     for blob_id in replaced_ids:

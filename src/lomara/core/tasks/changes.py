@@ -28,6 +28,7 @@ from lomara.core.jobs.demand import (
 )
 from lomara.core.jobs.families import SHARED_KEYS
 from lomara.core.jobs.members import count_member_boxes
+from lomara.core.jobs.quantization import refresh_quantization
 from lomara.core.leases.lifecycle import (
     get_base_version,
     get_job_leases,
@@ -290,6 +291,7 @@ def apply_due_changes(context: Context, job: Job) -> None:
     if all(task.spec is spec for task, spec in zip(tasks, previous_specs, strict=True)):
         return
     job.spec = replace(create_job_spec(tasks), merge_size=job.spec.merge_size)
+    refresh_quantization(job)
     job.scalars = list_scalars([task.spec for task in tasks])
     for previous, task in zip(previous_specs, tasks, strict=True):
         _update_rankings(task, previous)

@@ -10,6 +10,7 @@ from functools import lru_cache
 
 import numpy as np
 
+from lomara.core.jobs.quantization import count_upload_bytes
 from lomara.core.leases.states import SLICE_STATES
 from lomara.core.observer import StopReason
 from lomara.core.site_state import Usage
@@ -94,7 +95,7 @@ def record_usage(
     is_uploaded = release.outcome == "uploaded" or lease.decision == "acknowledged"
     is_downloaded = is_uploaded or release.outcome == "evaluated" or release.download_seconds > 0
     slot_seconds = lease.slot_count * (lease.active_seconds + _get_outage_seconds(lease, release))
-    upload_bytes = lease.upload_bytes if is_uploaded and is_upload_confirmed else 0
+    upload_bytes = count_upload_bytes(lease, release) if is_uploaded and is_upload_confirmed else 0
     download_bytes = state.get_stored_blob(lease.model_id).size if is_downloaded else 0
     if release.download_bytes is not None:
         download_bytes = min(release.download_bytes, state.get_stored_blob(lease.model_id).size)
@@ -103,7 +104,7 @@ def record_usage(
 
 def record_upload_bytes(state: ClusterState, lease: Lease) -> None:
     """Call when a worker has the complete update of a claimed lease."""
-    _add_usage(state, lease, state.boxes[lease.box].site, 0.0, lease.upload_bytes, 0)
+    _add_usage(state, lease, state.boxes[lease.box].site, 0.0, count_upload_bytes(lease), 0)
 
 
 def _add_usage(

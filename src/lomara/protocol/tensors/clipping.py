@@ -5,9 +5,17 @@ import math
 import numpy as np
 
 from lomara.protocol.errors import LomaraError
-from lomara.protocol.tensors.dtypes import Array, is_integer
+from lomara.protocol.tensors.dtypes import DTYPE_NAMES, Array, is_integer
 from lomara.protocol.tensors.layout import Buffer, Layout, parse_layout, view_components
 from lomara.protocol.tensors.norms import sum_squares
+from lomara.protocol.tensors.quantized import (
+    CHUNK_HEADER,
+    MAGIC,
+    ROUNDED_HEADER,
+    STREAM_HEADER,
+    read_chunks,
+)
+from lomara.protocol.tensors.quantizer import encode_exact_chunk
 from lomara.protocol.tensors.updates import QUANTIZATION_GROUP_SIZE, SCALES_TENSOR, get_scale_ranges
 
 # A worker checks the norm again, with other rounding errors.
@@ -49,3 +57,41 @@ def clip_update(update: Buffer, model_layout: Layout, clip_norm: float) -> bool:
         for values in (*scaled, scales):
             values[:] = values * factor
         margin = min(8 * margin, 1.0)  # Rounding to a narrow dtype may have undone the scaling.
+
+
+def clip_stream(stream: Buffer, model_layout: Layout, clip_norm: float) -> bytes:
+    """Return a `quantized` update that decodes to at most clip_norm, with zero integer deltas.
+
+    It declares the norm that it decodes to, in place of the trainer's own number.
+    """
+    offsets, square_sum = [], 0.0
+    for chunk in read_chunks(stream, model_layout):
+        offsets.append(chunk.offset)
+        square_sum += chunk.sum_squares()
+    if not math.isfinite(norm := math.sqrt(square_sum)):
+        raise LomaraError("invalid", "the update has NaN or infinity")
+    max_norm = clip_norm * (1 - 2 * _NORM_MARGIN)
+    factor = max_norm / norm if norm > max_norm else 1.0
+    parts = [STREAM_HEADER.pack(MAGIC, factor * norm * (1 + _NORM_MARGIN))]
+    ends = [*offsets[1:], len(stream)]
+    for chunk, end in zip(read_chunks(stream, model_layout), ends, strict=True):
+        if chunk.exact is None:
+            part = bytearray(stream[chunk.offset : end])
+            scale = float(_scale_toward_zero(np.array(chunk.scale, np.float32), factor))
+            ROUNDED_HEADER.pack_into(
+                part, CHUNK_HEADER.size, chunk.stride, chunk.first_index, scale
+            )
+            parts.append(bytes(part))
+        elif chunk.segment.is_integer:
+            parts.append(encode_exact_chunk(np.zeros(chunk.length), "I8"))
+        else:
+            values = _scale_toward_zero(chunk.exact, factor)
+            parts.append(encode_exact_chunk(values, DTYPE_NAMES[values.dtype.name]))
+    return b"".join(parts)
+
+
+def _scale_toward_zero(values: Array, factor: float) -> Array:
+    """Rounding to the nearest subnormal number could raise a product beyond the margin."""
+    products = values.astype(np.float64) * factor
+    rounded = products.astype(values.dtype)
+    return np.where(np.abs(rounded) > np.abs(products), np.nextafter(rounded, 0), rounded)

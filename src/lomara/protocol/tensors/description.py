@@ -31,6 +31,7 @@ from lomara.protocol.tensors.norms import (
     sum_squares,
     sum_unmasked_squares,
 )
+from lomara.protocol.tensors.quantizer import measure_quantized_size
 from lomara.protocol.tensors.updates import SCALES_TENSOR, get_update_layout
 
 MAX_MODEL_BYTES = 2 << 30
@@ -77,6 +78,9 @@ def describe_model(model: Buffer, spec: TaskSpec) -> ModelInfo:
     )
     statistics = find_unnamed_statistics(model, spec)
     info.mean_tensors, info.variance_tensors, info.has_unknown_statistics = statistics
+    patterns = (*buffer_tensors, *info.mean_tensors, *info.variance_tensors)
+    statistic_names = {name for name in layout.tensors if is_statistic(name, patterns)}
+    info.quantized_size = measure_quantized_size(layout, statistic_names)
     info.warnings = tuple(warnings) if spec.max_versions != 0 else ()
     if spec.merge_family is not None:
         trunk = _get_trunk_types(layout, spec)
@@ -89,7 +93,7 @@ def describe_model(model: Buffer, spec: TaskSpec) -> ModelInfo:
             for name, entry in layout.tensors.items()
             if name not in trunk
         }
-        patterns = (*buffer_tensors, *info.mean_tensors, *info.variance_tensors)
+        info.trunk_quantized_size = measure_quantized_size(create_layout(trunk), statistic_names)
         info.trunk_header_bytes = _measure_headers(trunk, "", patterns)
         info.head_header_bytes = _measure_headers(head, f"{spec.name}/", patterns)
         member_entry = encode_member_naming(layout, Member(spec.name))

@@ -75,6 +75,9 @@ _INTEGER_DELTA_DTYPES = {
     "U64": "I64",
     "I64": "I64",
 }
+# Integer deltas are bounded apart from the norm: counters would dominate its median. This admits
+# any change of a 32-bit tensor, and keeps one update from saturating a 64-bit counter.
+MAX_INTEGER_DELTA = 2**32
 
 
 def is_integer(dtype: str) -> bool:

@@ -3,16 +3,17 @@
 import glob
 import json
 import math
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from functools import cached_property
 from itertools import pairwise
 from typing import NamedTuple
 
 from lomara.protocol.errors import LomaraError
-from lomara.protocol.tasks import TaskSpec
+from lomara.protocol.tasks import Member, TaskSpec
 from lomara.protocol.tensors.dtypes import is_integer
 from lomara.protocol.tensors.layout import Buffer, TensorEntry, parse_layout, view_tensor
-from lomara.protocol.tensors.members import matches_any
+from lomara.protocol.tensors.members import matches_any, parse_job_name
 from lomara.protocol.tensors.naming import is_positional, read_naming
 
 # fnmatch patterns of their PyTorch, Keras and Flax names.
@@ -71,6 +72,13 @@ class _Tensor:
 def is_statistic(name: str, buffer_tensors: tuple[str, ...]) -> bool:
     """buffer_tensors holds the task's own patterns, from its OptimizerSpec."""
     return matches_any(name, STATISTIC_TENSORS + buffer_tensors)
+
+
+def list_statistic_names(
+    names: Iterable[str], members: Sequence[Member], buffer_tensors: tuple[str, ...]
+) -> set[str]:
+    """Return the statistics among the tensors of the job of `members`."""
+    return {x for x in names if is_statistic(parse_job_name(x, members)[1], buffer_tensors)}
 
 
 def needs_known_statistics(spec: TaskSpec) -> bool:

@@ -6,6 +6,7 @@ tensors, in the order of the model's sum. Each is either exact or rounded.
 
 import math
 import struct
+from bisect import bisect_left
 from collections.abc import Iterator
 from functools import lru_cache
 from typing import Any, NamedTuple
@@ -139,6 +140,24 @@ def find_tensor_name(model_layout: Layout, chunk: Chunk, index: int = 0) -> str:
     return name
 
 
+def list_exact_tensors(stream: Buffer, model_layout: Layout) -> set[str]:
+    """Return the tensors that start in an exact chunk."""
+    names, starts = set[str](), {}
+    for segment in list_segments(model_layout):
+        offset = segment.sum_offset
+        for name in segment.names:
+            starts[name] = offset
+            offset += count_components(model_layout, name) * segment.sum_dtype.itemsize
+    all_names, offsets = list(starts), list(starts.values())
+    for chunk in read_chunks(stream, model_layout):
+        if chunk.exact is not None:
+            end = chunk.sum_offset + chunk.length * chunk.segment.sum_dtype.itemsize
+            names |= set(
+                all_names[bisect_left(offsets, chunk.sum_offset) : bisect_left(offsets, end)]
+            )
+    return names
+
+
 def read_declared_norm(stream: Buffer) -> float:
     magic, norm = STREAM_HEADER.unpack(slice_stream(stream, 0, STREAM_HEADER.size))
     if magic != MAGIC:
@@ -148,16 +167,27 @@ def read_declared_norm(stream: Buffer) -> float:
     return float(norm)
 
 
-def read_chunks(stream: Buffer, model_layout: Layout) -> Iterator[Chunk]:
-    """Decode one chunk at a time, in a few MB. Raises LomaraError at the first malformed one."""
+def read_chunks(
+    stream: Buffer, model_layout: Layout, max_exact_bytes: float = math.inf
+) -> Iterator[Chunk]:
+    """Decode one chunk at a time, in a few MB. Raises LomaraError at the first malformed one.
+
+    The exact chunks together may expand to max_exact_bytes.
+    """
     read_declared_norm(stream)
     offset, chunk_count, max_count = STREAM_HEADER.size, 0, _count_max_chunks(model_layout)
+    exact_bytes = 0
     for segment in list_segments(model_layout):
         start = 0
         while start < segment.length:
             if (chunk_count := chunk_count + 1) > max_count:
                 raise create_stream_error(f"it has over {max_count} chunks")
             chunk, offset = _read_chunk(stream, offset, segment, start)
+            exact_bytes += 0 if chunk.exact is None else chunk.exact.nbytes
+            if exact_bytes > max_exact_bytes:
+                raise create_stream_error(
+                    f"its exact chunks expand to over {max_exact_bytes} bytes"
+                )
             start += chunk.length
             yield chunk
     if offset != len(stream):

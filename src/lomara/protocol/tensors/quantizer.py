@@ -10,7 +10,8 @@ from typing import NamedTuple
 import numpy as np
 
 from lomara.protocol.errors import LomaraError
-from lomara.protocol.quantization import QuantizedSize, compute_noise_factor
+from lomara.protocol.quantization import compute_noise_factor
+from lomara.protocol.tasks import QuantizedSize
 from lomara.protocol.tensors.dtypes import DTYPES, Array, get_delta_dtype, is_integer
 from lomara.protocol.tensors.layout import Buffer, Layout, parse_layout, view_tensor
 from lomara.protocol.tensors.levels import CHUNK_SIZE, LEVELS_HEADER, compress_bytes, encode_levels

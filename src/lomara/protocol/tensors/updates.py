@@ -1,10 +1,10 @@
-"""The update format: a safetensors file with the delta of every model tensor, and no metadata.
+"""The format of an update that is not `quantized`: a safetensors file of deltas, without metadata.
 
 With the int8 encoding, the float32 tensor SCALES_TENSOR holds one scale for each group of
 QUANTIZATION_GROUP_SIZE consecutive elements of each quantized tensor, in order of tensor name.
 """
 
-from collections.abc import Container, Mapping
+from collections.abc import Callable, Container, Mapping
 from functools import lru_cache
 from typing import NamedTuple
 
@@ -25,13 +25,16 @@ from lomara.protocol.tensors.layout import (
     Layout,
     TensorEntry,
     TensorType,
+    allocate_buffer,
     allocate_file,
     create_layout,
     format_names,
     get_tensor_type,
     parse_layout,
     view_tensor,
+    view_tensors,
 )
+from lomara.protocol.tensors.norms import BLOCK_SIZE
 
 SCALES_TENSOR = "__scales__"
 QUANTIZATION_GROUP_SIZE = 1024
@@ -51,7 +54,7 @@ def get_scale_ranges(model_layout: Layout) -> dict[str, range]:
     ranges = {}
     start = 0
     for name, entry in sorted(model_layout.tensors.items()):
-        if not is_integer(entry.dtype) and entry.dtype != "C64":
+        if _is_real_float(entry.dtype):
             group_count = -(-entry.element_count // QUANTIZATION_GROUP_SIZE)
             ranges[name] = range(start, start + group_count)
             start += group_count
@@ -77,42 +80,66 @@ def encode_update(
     encoding: Encoding = "native",
     residual: Mapping[str, Array] | None = None,
     statistic_names: Container[str] = (),
+    *,
+    allocate_update: Callable[[int], memoryview] = allocate_buffer,
+    allocate_residual: Callable[[int], memoryview] = allocate_buffer,
 ) -> EncodedUpdate:
     """Encode `trained` minus the safetensors file `model`, plus the residual of a lossy encoding.
 
     `trained` must have exactly the model's tensor names and shapes, and finite values. A statistic
     has no residual: its value replaces the earlier ones, and with them their rounding errors.
+    Besides what it allocates for the two safetensors files, it needs only a few MB.
     """
+    if encoding == "quantized":
+        raise ValueError("encoding 'quantized' needs create_update_quantizer")
     model_layout = parse_layout(model)
     check_trained_tensors(model_layout, trained)
-    layout = get_update_layout(model_layout, encoding)
-    output = allocate_file(layout)
+    output = allocate_file(get_update_layout(model_layout, encoding), allocate_update)
+    residual_types = {
+        name: TensorType(get_sum_dtype(entry.dtype), (entry.element_count,))
+        for name, entry in model_layout.tensors.items()
+        if encoding != "native" and _is_real_float(entry.dtype) and name not in statistic_names
+    }
     next_residual = {}
-    with np.errstate(all="ignore"):
-        for name, entry in model_layout.tensors.items():
-            delta = compute_delta(
-                trained[name], view_tensor(model, entry), entry.dtype, slice(None)
-            )
-            encoded = view_tensor(output, layout.tensors[name]).reshape(-1)
-            if is_integer(entry.dtype):
-                encoded[:] = delta
-                continue
-            is_lossy = encoding != "native" and entry.dtype != "C64"
-            has_residual = is_lossy and name not in statistic_names
-            if has_residual and residual and name in residual and residual[name].size == delta.size:
-                delta += residual[name].reshape(-1)
-            if is_lossy and encoding == "int8":
-                indices = get_scale_ranges(model_layout)[name]
-                scales = view_tensor(output, layout.tensors[SCALES_TENSOR])
-                decoded = _quantize_delta(delta, encoded, scales[indices.start : indices.stop])
-            else:
-                encoded[:] = delta
-                decoded = encoded
-            if not np.isfinite(decoded).all():
-                raise LomaraError("invalid", f"the delta of tensor {name!r} has NaN or infinity")
-            if has_residual:
-                next_residual[name] = delta - decoded.astype(delta.dtype, copy=False)
+    if residual_types:
+        next_residual = view_tensors(
+            allocate_file(create_layout(residual_types), allocate_residual)
+        )
+    encoded_tensors = {name: array.reshape(-1) for name, array in view_tensors(output).items()}
+    scale_ranges = get_scale_ranges(model_layout) if encoding == "int8" else {}
+    for name, entry in model_layout.tensors.items():
+        base, carried = view_tensor(model, entry), (residual or {}).get(name)
+        if name not in next_residual or (carried is not None and carried.size != base.size):
+            carried = None
+        for start in range(0, base.size, BLOCK_SIZE):
+            elements, scales = slice(start, start + BLOCK_SIZE), None
+            if name in scale_ranges:
+                indices = scale_ranges[name][start // QUANTIZATION_GROUP_SIZE :]
+                scales = encoded_tensors[SCALES_TENSOR][indices.start : indices.stop]
+            with np.errstate(all="ignore"):
+                delta = compute_delta(trained[name], base, entry.dtype, elements)
+                if carried is not None:
+                    delta += carried.reshape(-1)[elements]
+                decoded = _encode_block(delta, encoded_tensors[name][elements], scales)
+                if not np.isfinite(decoded).all():
+                    raise LomaraError(
+                        "invalid", f"the delta of tensor {name!r} has NaN or infinity"
+                    )
+                if name in next_residual:
+                    next_residual[name][elements] = delta - decoded.astype(delta.dtype, copy=False)
     return EncodedUpdate(output, next_residual)
+
+
+def _is_real_float(dtype: str) -> bool:
+    return not is_integer(dtype) and dtype != "C64"
+
+
+def _encode_block(delta: Array, encoded: Array, scales: Array | None) -> Array:
+    """Fill `encoded`, and with int8 the first of `scales`. Return what they decode to."""
+    if scales is not None:
+        return _quantize_delta(delta, encoded, scales[: -(-delta.size // QUANTIZATION_GROUP_SIZE)])
+    encoded[:] = delta
+    return encoded
 
 
 def check_trained_tensors(model_layout: Layout, trained: Mapping[str, Array]) -> None:
@@ -134,9 +161,7 @@ def check_trained_tensors(model_layout: Layout, trained: Mapping[str, Array]) ->
 
 def _is_compatible(dtype: str, entry: TensorEntry) -> bool:
     """A trainer may compute a real floating-point tensor in another precision."""
-    return dtype == entry.dtype or not any(
-        is_integer(candidate) or candidate == "C64" for candidate in (dtype, entry.dtype)
-    )
+    return dtype == entry.dtype or (_is_real_float(dtype) and _is_real_float(entry.dtype))
 
 
 def compute_delta(trained: Array, base: Array, dtype: str, elements: slice) -> Array:
@@ -150,8 +175,6 @@ def compute_delta(trained: Array, base: Array, dtype: str, elements: slice) -> A
 
 def _quantize_delta(delta: Array, encoded: Array, scales: Array) -> Array:
     """Fill encoded and scales from the flat delta, and return the values that they decode to."""
-    if delta.size == 0:
-        return delta
     starts = np.arange(0, delta.size, QUANTIZATION_GROUP_SIZE)
     scales[:] = np.maximum.reduceat(np.abs(delta), starts) / _INT8_LIMIT
     element_scales = np.repeat(scales, QUANTIZATION_GROUP_SIZE)[: delta.size]

@@ -10,10 +10,12 @@ from lomara.coordinator.api.operations.versions import select_version
 from lomara.core.blobs import get_blob
 from lomara.core.commands import SubmitTask
 from lomara.core.jobs.families import find_joinable_job
+from lomara.core.jobs.quantization import estimate_job_sizes
 from lomara.core.state import LOST_DIGEST
 from lomara.core.tasks.retention import get_retained_version
 from lomara.core.tasks.spec_limits import check_submission_limits
 from lomara.leadership.aggregation import MANIFEST_FORMAT_VERSION
+from lomara.leadership.encoding_advice import advise_encoding
 from lomara.leadership.feasibility import Obstacle, check_feasibility, find_merged_obstacle
 from lomara.leadership.share_estimation import forecast_outlook
 from lomara.protocol import api
@@ -127,9 +129,9 @@ def _find_family_obstacle(call: Call, command: SubmitTask) -> Obstacle | None:
     if spec.name in state.tasks or (job := find_joinable_job(state, spec)) is None:
         return None
     specs = [spec, *(state.tasks[name].spec for name in job.tasks)]
-    upload_bytes = job.upload_bytes + info.update_bytes - info.trunk_update_bytes
-    download_bytes = round(upload_bytes * command.model.size / info.update_bytes)
-    return find_merged_obstacle(call.controller.scheduler, specs, download_bytes, upload_bytes)
+    infos = [info, *(state.tasks[name].info for name in job.tasks)]
+    sizes = estimate_job_sizes(spec, infos, command.model.size)
+    return find_merged_obstacle(call.controller.scheduler, specs, *sizes)
 
 
 def submit_task(call: Call) -> Change:
@@ -139,15 +141,17 @@ def submit_task(call: Call) -> Change:
     call.check_tenant(spec.tenant)
     check_submission_limits(call.state, spec, command.info)
     scheduler = call.controller.scheduler
-    warnings = check_feasibility(scheduler, spec, model.size, command.info.update_bytes)
+    sizes = estimate_job_sizes(spec, [command.info], model.size)
+    warnings = check_feasibility(scheduler, spec, *sizes)
     if obstacle := None if warnings else _find_family_obstacle(call, command):
         warnings.append(obstacle.description)
     warnings += describe_misplaced_keys(spec.config)
     warnings += command.info.warnings
+    warnings += advise_encoding(scheduler, spec, command.info, model.size)
     budget = command.info.privacy
     if budget and budget.last_version < (spec.max_versions or 0):
         warnings.append(f"the privacy budget ends the task at version {budget.last_version}")
-    outlook = forecast_outlook(scheduler, spec, model.size, command.info.update_bytes)
+    outlook = forecast_outlook(scheduler, spec, *sizes)
     if outlook and obstacle:
         outlook = api.Outlook(0.0, 0.0, 0.0, obstacle.setting, [])
     # A repetition may list the tensors in another undeclared order, which changes its digest.

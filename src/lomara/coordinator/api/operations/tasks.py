@@ -17,6 +17,7 @@ from lomara.core.evaluations.pending import list_undecided_numbers
 from lomara.core.jobs.demand import get_open_version, is_waiting_for_members
 from lomara.core.jobs.families import find_affinity, find_rejoinable_job
 from lomara.core.jobs.members import count_member_boxes
+from lomara.core.jobs.quantization import estimate_upload_bytes
 from lomara.core.rounds.sealing import count_open_updates
 from lomara.core.state import ClusterState, Job, ManifestEntry, Task
 from lomara.core.tasks.changes import count_earlier_evaluations, ends_evaluation_early, plan_change
@@ -125,6 +126,14 @@ def _get_dominant_box(state: ClusterState, task: Task, job: Job) -> api.Dominant
     return find_dominant_box(state, job.sealed_round or job.open_round, task.spec.name)
 
 
+def _summarize_model(task: Task, job: Job) -> api.ModelSummary:
+    info = task.info
+    if job.quantization is None or info.quantized_size is None:
+        return api.ModelSummary(info.parameter_count, info.update_bytes)
+    bits = job.quantization.bits_per_parameter
+    return api.ModelSummary(info.parameter_count, info.quantized_size.estimate_bytes(bits))
+
+
 def get_task(call: Call) -> api.TaskDetail:
     task = call.get_task()
     job = call.state.jobs[task.job]
@@ -132,7 +141,7 @@ def get_task(call: Call) -> api.TaskDetail:
         **asdict(_summarize_task(call, task)),
         cluster_time=call.state.time,
         spec=convert_to_table(task.spec),
-        info=api.ModelSummary(task.info.parameter_count, task.info.update_bytes),
+        info=_summarize_model(task, job),
         submit_time=task.submit_time,
         open_round=api.RoundStatus(
             open_time=job.open_round.open_time,
@@ -199,10 +208,11 @@ def update_task(call: Call) -> Change:
     others = [call.get_task(member).spec.name for member in plan.patches if member != name]
     check_change_limits(call.state, task, plan)
     scheduler = call.controller.scheduler
-    warnings = check_feasibility(scheduler, plan.spec, job.download_bytes, job.upload_bytes)
+    sizes = job.download_bytes, estimate_upload_bytes(job, plan.spec)
+    warnings = check_feasibility(scheduler, plan.spec, *sizes)
     partners = (call.state.tasks[member] for member in job.tasks if member != name)
     specs = [plan.spec, *(_find_previous_spec(call, x, plan.from_version) for x in partners)]
-    obstacle = find_merged_obstacle(scheduler, specs, job.download_bytes, job.upload_bytes)
+    obstacle = find_merged_obstacle(scheduler, specs, *sizes)
     if obstacle and not warnings:
         warnings.append(obstacle.description)
     warnings += describe_misplaced_keys(
