@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import errno
+from pathlib import Path
 from unittest import mock
 
 import pytest
@@ -11,13 +13,15 @@ from support.waiting import wait_until_async
 from lomara.aggregator import sums
 from lomara.aggregator.sums import ReplicatedSumStore, UnusableUpdatesError
 from lomara.protocol.clock import REAL_TIME_CLOCK
-from lomara.protocol.errors import RETRYABLE_CODES
+from lomara.protocol.errors import RETRYABLE_CODES, LomaraError
 from lomara.protocol.tensors import compute_digest
 from lomara.storage import copy_limiter, health, node_blobs, peers
 from lomara.storage.blob_service import BlobService
-from lomara.storage.buffers import BufferPool
+from lomara.storage.buffers import BufferPool, round_to_size_class
+from lomara.storage.incoming_copy import IncomingCopy
 from lomara.storage.peers import create_blob
-from lomara.transport.messages import Continue, PutBlob, PutStripedBlob
+from lomara.transport.messages import Continue, PutBlob, PutStripe, PutStripedBlob, Received, Stored
+from lomara.transport.pool import ConnectionPool, expect_reply, receive_reply
 
 __all__ = ["nodes"]
 
@@ -33,7 +37,8 @@ async def wait_forever(*_):
 
 @pytest.mark.parametrize("request_type", [PutBlob, PutStripedBlob])
 async def test_copy_overtakes_those_of_a_slow_sender(request_type):
-    service = BlobService(mock.Mock(), BufferPool(0), 1000)
+    blobs = mock.Mock(create_incoming_copy=lambda: IncomingCopy(Path(), wait_forever))
+    service = BlobService(blobs, BufferPool(0), 1000)
     senders = ["slow", "slow", "slow", "healthy"]
     connections = [
         mock.MagicMock(receive_into=wait_forever, receive_header=wait_forever) for _ in senders
@@ -59,7 +64,9 @@ async def test_copies_of_many_slow_senders_all_finish_within_twice_the_limit():
 
     async def receive_copy(index):
         async with contextlib.AsyncExitStack() as stack:
-            await limiter.reserve(stack, f"node{index % 4}", 1000)
+            await limiter.reserve(
+                stack, f"node{index % 4}", 1000, mock.AsyncMock(return_value=False)
+            )
             running.add(index)
             counts.append(len(running))
             await asyncio.sleep(0.02)
@@ -170,12 +177,81 @@ async def test_overdue_sum_continues_unless_another_node_would_be_faster(
     await asyncio.wait([store])
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="7.92: they fill both budgets")
-async def test_copy_overtakes_those_of_two_slow_senders():
-    limiter = copy_limiter.CopyLimiter(1000)
-    async with contextlib.AsyncExitStack() as stack:
-        for sender in ("slow1", "slow2"):
-            await limiter.reserve(stack, sender, 1000)
+class SlowSenders:
+    """Sends copies of DATA to node0, which has memory for one, each as another node."""
 
-        async with asyncio.timeout(0.5):
-            await limiter.reserve(stack, "healthy", 1000)
+    def __init__(self, node):
+        self._node, self.buffers = node, BufferPool(0)
+        service = BlobService(node.blobs, self.buffers, len(DATA))
+        node.service = mock.Mock(handle_request=lambda x, y: service.handle_request(x, y, y.id))
+        node.blobs.peers.client.set_timeout(60)
+        self.pool = ConnectionPool(None, timeout_seconds=60, max_idle_count=0)
+
+    async def send_request(self, request):
+        address = self._node.directory.workers[0].bulk_address
+        connection, reply = await self.pool.send_request(address, request)
+        assert reply == Continue(0)
+        return connection
+
+    async def start_copy(self, is_striped, data=DATA):
+        """Send the first half. Return a function that sends the rest and checks the copy."""
+        blob, third = create_blob(0.0, compute_digest(DATA), len(DATA)), len(DATA) // 3
+        request_type = PutStripedBlob if is_striped else PutBlob
+        main = body = await self.send_request(request_type(blob.id, blob.digest, blob.size))
+        if is_striped:
+            finished = await self.send_request(PutStripe(blob.id, 0, third))
+            await finished.send_body(data[:third])
+            assert await receive_reply(finished) == Stored()
+            self.pool.release(finished)
+            body = await self.send_request(PutStripe(blob.id, third, blob.size))
+        await body.send_body(data[third if is_striped else 0 : blob.size // 2])
+
+        async def finish_copy():
+            with self.pool.use(main):
+                await body.send_body(data[blob.size // 2 :])
+                if is_striped:
+                    assert await receive_reply(body) == Stored()
+                    self.pool.release(body)
+                    main.send_header(Received())
+                expect_reply(await receive_reply(main), Stored)
+            assert self._node.store.read(blob.id) == DATA
+
+        return finish_copy
+
+
+@pytest.fixture
+def senders(nodes, monkeypatch):
+    monkeypatch.setattr(copy_limiter, "MIN_SLOW_COPY_SECONDS", 0.05)
+    senders = SlowSenders(nodes["node0"])
+    yield senders
+    senders.pool.close()
+
+
+@pytest.mark.parametrize("is_striped", [False, True])
+async def test_copy_overtakes_those_of_any_number_of_slow_senders(senders, is_striped):
+    async with asyncio.timeout(10):
+        slow_copies = [await senders.start_copy(is_striped) for _ in range(4)]
+        finish_healthy_copy = await senders.start_copy(is_striped)
+        assert senders.buffers.used_bytes <= 2 * round_to_size_class(len(DATA))
+        await finish_healthy_copy()
+        for finish_copy in slow_copies:
+            await finish_copy()
+
+
+async def test_damaged_copy_is_refused_after_it_has_moved_to_a_file(senders):
+    async with asyncio.timeout(10):
+        await senders.start_copy(False)
+        finish_copy = await senders.start_copy(False, memoryview(bytes(DATA[:-1]) + b"?"))
+        await senders.start_copy(False)
+        with pytest.raises(LomaraError, match="another digest"):
+            await finish_copy()
+
+
+async def test_slow_copy_continues_in_memory_if_its_file_cannot_be_written(senders, monkeypatch):
+    create_file = mock.Mock(side_effect=OSError(errno.ENOSPC, "full"))
+    monkeypatch.setattr("tempfile.TemporaryFile", create_file)
+    async with asyncio.timeout(10):
+        await senders.start_copy(False)
+        finish_copy = await senders.start_copy(False)
+        await wait_until_async(lambda: create_file.called, timeout=10)
+        await finish_copy()

@@ -4,12 +4,13 @@ import asyncio
 from contextlib import AsyncExitStack
 
 from lomara.protocol.errors import LomaraError
-from lomara.protocol.tensors import compute_digest
+from lomara.protocol.tensors import compute_digest, create_hasher
 from lomara.protocol.values import Blob
 from lomara.storage.buffers import BufferPool
 from lomara.storage.copy_limiter import CopyLimiter
+from lomara.storage.incoming_copy import IncomingCopy
 from lomara.storage.node_blobs import NodeBlobs
-from lomara.storage.peers import check_digest, receive_blob
+from lomara.storage.peers import check_digest
 from lomara.transport.connection import Connection
 from lomara.transport.messages import (
     BlobRequest,
@@ -37,7 +38,7 @@ class BlobService:
         self._limiter = CopyLimiter(receive_bytes)
         # A version waits for a striped copy, so that does not wait for the copies of sums.
         self._striped_limiter = CopyLimiter(receive_bytes)
-        self._striped_copies: dict[str, memoryview] = {}  # Those being received, by blob ID.
+        self._striped_copies: dict[str, tuple[IncomingCopy, int]] = {}  # With sizes, by blob ID.
 
     async def handle_request(
         self, connection: Connection, request: BlobRequest, sender: str = ""
@@ -64,35 +65,45 @@ class BlobService:
     async def _receive_copy(self, connection: Connection, request: PutBlob, sender: str) -> None:
         blob = Blob(request.id, request.digest, request.size, [])
         limiter = self._striped_limiter if isinstance(request, PutStripedBlob) else self._limiter
+        copy, hasher = self._blobs.create_incoming_copy(), create_hasher()
         async with AsyncExitStack() as stack:
             with send_pending_frames(connection):
-                await limiter.reserve(stack, sender, blob.size)
-            data = self._buffers.allocate(blob.size)
+                await limiter.reserve(stack, sender, blob.size, copy.spill)
+            copy.data = self._buffers.allocate(blob.size)
             connection.send_header(Continue(0))
             # A paused sender must not hold the memory that other copies wait for.
             with connection.stream.override_timeout(self._blobs.peers.client.timeout_seconds):
                 if isinstance(request, PutStripedBlob):
-                    await self._wait_for_stripes(connection, blob, data)
+                    await self._wait_for_stripes(connection, blob, copy)
                 else:
-                    await receive_blob(connection, blob, data)
+                    await copy.receive_range(connection, 0, blob.size, hasher.update)
+            copy.is_complete = True
             with send_pending_frames(connection):
+                if (data := copy.data) is None:
+                    await limiter.reserve_for_loading(stack, blob.size)
+                    data = self._buffers.allocate(blob.size)
+                    await copy.load(data)
+                if isinstance(request, PutStripedBlob) or copy.was_interrupted:
+                    check_digest(blob, await asyncio.to_thread(compute_digest, data))
+                else:
+                    check_digest(blob, hasher.hexdigest())
                 await self._blobs.write_copy(blob, data)
         connection.send_header(Stored())
 
-    async def _wait_for_stripes(self, connection: Connection, blob: Blob, data: memoryview) -> None:
-        self._striped_copies[blob.id] = data
+    async def _wait_for_stripes(
+        self, connection: Connection, blob: Blob, copy: IncomingCopy
+    ) -> None:
+        self._striped_copies[blob.id] = copy, blob.size
         try:
             expect_reply(await receive_reply(connection), Received)
         finally:
             self._striped_copies.pop(blob.id, None)
-        with send_pending_frames(connection):
-            check_digest(blob, await asyncio.to_thread(compute_digest, data))
 
     async def _receive_stripe(self, connection: Connection, request: PutStripe) -> None:
-        data = self._striped_copies.get(request.id)
-        if data is None or not request.start <= request.end <= len(data):
+        copy, size = self._striped_copies.get(request.id, (None, 0))
+        if copy is None or not request.start <= request.end <= size:
             raise LomaraError("not_found", f"no copy in progress has the range of {request}")
         connection.send_header(Continue(0))
         with connection.stream.override_timeout(self._blobs.peers.client.timeout_seconds):
-            await connection.receive_into(data[request.start : request.end])
+            await copy.receive_range(connection, request.start, request.end)
         connection.send_header(Stored())

@@ -2,6 +2,7 @@
 
 import asyncio
 from collections import Counter
+from collections.abc import Awaitable, Callable
 from contextlib import AsyncExitStack
 
 from lomara.runtime.concurrency import ByteLimiter
@@ -15,7 +16,7 @@ PENALTY_SECONDS = 30.0  # Real seconds after a slow copy's end, for which its se
 class CopyLimiter:
     """A slow copy moves to a second budget of limit_bytes, for which its sender's next ones wait.
 
-    No copy is aborted, because every link may be slow.
+    If that budget is full, it continues in a file. No copy is aborted: every link may be slow.
     """
 
     def __init__(self, limit_bytes: int) -> None:
@@ -23,8 +24,10 @@ class CopyLimiter:
         self._slow_limiter = ByteLimiter(limit_bytes)
         self._slow_counts: Counter[str] = Counter()  # Of recent slow copies, by sender.
 
-    async def reserve(self, stack: AsyncExitStack, sender: str, size: int) -> None:
-        """Wait for `size` bytes, and hold them until `stack` closes."""
+    async def reserve(
+        self, stack: AsyncExitStack, sender: str, size: int, spill: Callable[[], Awaitable[bool]]
+    ) -> None:
+        """Wait for `size` bytes, and hold them until `stack` closes or `spill` returns True."""
         reservation = await stack.enter_async_context(AsyncExitStack())
         if not self._slow_counts[sender]:
             await reservation.enter_async_context(self._limiter.reserve(size))
@@ -39,11 +42,20 @@ class CopyLimiter:
                 self._slow_counts[sender] += 1
                 slow_stack.callback(lambda: call_later(PENALTY_SECONDS, self._end_penalty, sender))
                 if not is_sender_slow:
-                    await slow_stack.enter_async_context(self._slow_limiter.reserve(size))
+                    try:
+                        async with asyncio.timeout(0):
+                            await slow_stack.enter_async_context(self._slow_limiter.reserve(size))
+                    except TimeoutError:
+                        if not await spill():
+                            await slow_stack.enter_async_context(self._slow_limiter.reserve(size))
                     await reservation.aclose()
                 await asyncio.Event().wait()
 
         stack.callback(asyncio.create_task(track_slow_copy()).cancel)
+
+    async def reserve_for_loading(self, stack: AsyncExitStack, size: int) -> None:
+        """Wait for `size` bytes for a complete, spilled copy, which needs its sender no more."""
+        await stack.enter_async_context(self._limiter.reserve(size))
 
     def _end_penalty(self, sender: str) -> None:
         self._slow_counts[sender] -= 1

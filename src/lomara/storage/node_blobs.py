@@ -35,6 +35,7 @@ from lomara.storage.blob_store import BLOB_DIRECTORY_NAME, BlobReader, BlobStore
 from lomara.storage.buffers import BufferPool
 from lomara.storage.disk_threads import DiskThreads
 from lomara.storage.health import SLOW_STEP_SECONDS, FailureDetector, SlownessDetector
+from lomara.storage.incoming_copy import IncomingCopy
 from lomara.storage.memory_cache import MemoryCache
 from lomara.storage.peers import BlobPeers, create_blob, get_response_timeout, get_transfer_timeout
 from lomara.storage.shared_cache import SharedCache
@@ -210,13 +211,19 @@ class NodeBlobs:
     async def _list_workers(self) -> list[WorkerInfo]:
         return self._select_workers()[0]
 
-    async def write_copy(self, blob: Blob, data: memoryview) -> None:
+    def create_incoming_copy(self) -> IncomingCopy:
+        return IncomingCopy(self._store.directory, self._call_disk)
+
+    async def _call_disk(self, function: Callable[[], None]) -> None:
         try:
-            await self._threads.run(self._store.write, blob, data)
+            await self._threads.run(function)
         except OSError as error:
             raise LomaraError(
                 "unavailable", f"node {self._node} cannot store a blob: {error.strerror}"
             ) from error
+
+    async def write_copy(self, blob: Blob, data: memoryview) -> None:
+        await self._call_disk(partial(self._store.write, blob, data))
         self.durable_bytes += blob.size
         self.memory_cache.add(blob.id, data)
 
