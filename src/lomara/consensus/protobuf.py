@@ -8,7 +8,10 @@ def parse_message(message: bytes) -> tuple[dict[int, int], dict[int, bytes]]:
     integers, strings = {}, {}
     offset = 0
     while offset < len(message):
-        tag, offset = _parse_varint(message, offset)
+        if (tag := message[offset]) < 0x80:  # A restart parses a million fields.
+            offset += 1
+        else:
+            tag, offset = _parse_varint(message, offset)
         value, offset = _parse_varint(message, offset)
         if tag & 7 == 0:
             integers[tag >> 3] = value
@@ -30,12 +33,14 @@ def encode_message(fields: Mapping[int, int | bytes]) -> bytes:
 
 
 def _parse_varint(message: bytes, offset: int) -> tuple[int, int]:
-    value = 0
-    for byte_index, byte in enumerate(message[offset : offset + 10]):
-        value |= (byte & 0x7F) << (7 * byte_index)
+    value = shift = 0
+    for byte in message[offset : offset + 10]:
+        offset += 1
         if byte < 0x80:
-            return value, offset + byte_index + 1
-    raise ValueError(f"unterminated protobuf varint at {offset=}")
+            return value | byte << shift, offset
+        value |= (byte & 0x7F) << shift
+        shift += 7
+    raise ValueError(f"unterminated protobuf varint before {offset=}")
 
 
 def _encode_varint(value: int) -> bytes:

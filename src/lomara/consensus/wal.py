@@ -228,20 +228,22 @@ def _read_store(snapshot_path: Path) -> bytes:
 
 
 def _read_segment(path: Path) -> _Segment:
-    segment = _Segment()
+    segment, hard_state = _Segment(), b""
     for record in _read_records(path):
+        if record.type == RecordType.HARD_STATE:  # Half of the records. Only the last one counts.
+            hard_state = record.data
+            continue
         fields, strings = parse_message(record.data)
         if record.type == RecordType.ENTRY:
             index = fields.get(3, 0)
             segment.replace_entries(index, (fields.get(2, 0), index))
             if fields.get(1) == _CONFIGURATION_CHANGE_ENTRY:
                 segment.changes[index] = strings.get(4, b"")
-        elif record.type == RecordType.HARD_STATE:
-            segment.hard_state = fields
         elif record.type == RecordType.SNAPSHOT:
             segment.snapshot_terms[fields.get(1, 0)] = fields.get(2, 0)
         elif record.type == RecordType.METADATA:
             segment.member_id, segment.cluster_id = fields.get(1, 0), fields.get(2, 0)
+    segment.hard_state = parse_message(hard_state)[0]
     return segment
 
 
