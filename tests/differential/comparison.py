@@ -7,8 +7,15 @@ from itertools import combinations
 import numpy as np
 import pytest
 
-from differential.record import RunRecord
-from differential.reference import TaskReference, describe_update, limit_sample_count, list_updates
+from differential.record import Json, RunRecord, VersionRecord
+from differential.reference import (
+    TaskReference,
+    describe_update,
+    get_rounding_steps,
+    is_statistic,
+    limit_sample_count,
+    list_updates,
+)
 from differential.workload import (
     BOX_NAMES,
     SCALAR_NAMES,
@@ -20,6 +27,7 @@ from differential.workload import (
 
 # Bounds on float32 rounding, for values under 10.
 TENSOR_TOLERANCE = 5e-6
+QUANTIZED_TOLERANCE = 5e-3  # The noise of updates at 16 bits, with momentum.
 INTEGER_TOLERANCE = 0.5 + 1e-9
 SCALAR_TOLERANCE = 1e-9  # Relative.
 
@@ -55,13 +63,22 @@ def compare_manifests(record: RunRecord, task: str) -> Iterator[str]:
             yield f"the manifests have {count} updates of {box} on version {base_version}"
 
 
+def get_tolerance(spec: Json, version: VersionRecord, name: str) -> float:
+    if version.tensors[name].dtype.kind == "i":
+        return INTEGER_TOLERANCE
+    if spec.get("encoding") != "quantized" or is_statistic(spec, name):
+        return TENSOR_TOLERANCE
+    is_final = version.info["number"] == spec["max_versions"]
+    return QUANTIZED_TOLERANCE + (0 if is_final else get_rounding_steps(version).get(name, 0))
+
+
 def compare_tensors(record: RunRecord, task: str) -> Iterator[str]:
     models = [create_model(record.seed, task), *TaskReference(record, task).compute_versions()]
     for number, version in enumerate(record.tasks[task].versions):
         for name, initial in models[0].items():
             actual = version.tensors[name]
             error = np.abs(actual - models[number][name]).max()
-            tolerance = INTEGER_TOLERANCE if initial.dtype.kind == "i" else TENSOR_TOLERANCE
+            tolerance = get_tolerance(record.tasks[task].spec, version, name)
             if actual.dtype != initial.dtype or not error <= tolerance:
                 yield f"tensor {name} ({actual.dtype}) of version {number} differs by {error:.3g}"
 

@@ -88,6 +88,10 @@ FACTORS = {
         "native": Feature(require_effect("encoding", "bfloat16")),
         "bfloat16": Feature(require_effect("encoding", "native"), keys={"encoding": "bfloat16"}),
         "int8": Feature(require_effect("encoding", "native"), keys={"encoding": "int8"}),
+        "quantized": Feature(
+            require_effect("encoding", "native"),
+            keys={"encoding": "quantized", "bits_per_parameter": 16},
+        ),
     },
     "optimizer": {
         "fedavg": Feature(require_effect("optimizer.name", "fedavgm")),

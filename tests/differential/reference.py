@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from differential.record import Json, RunRecord
+from differential.record import Json, RunRecord, VersionRecord
 from differential.workload import Tensors, get_sample_count, train_tensor
 
 INT8_GROUP_SIZE = 1024
@@ -57,7 +57,22 @@ def round_to_int8(delta: np.ndarray) -> np.ndarray:
     return np.concatenate(rounded).reshape(delta.shape)
 
 
-ROUNDINGS = {"native": np.copy, "bfloat16": round_to_bfloat16, "int8": round_to_int8}
+# `quantized` rounds at random, so comparison.py allows for its noise.
+ROUNDINGS = {
+    "native": np.copy,
+    "quantized": np.copy,
+    "bfloat16": round_to_bfloat16,
+    "int8": round_to_int8,
+}
+
+
+def get_rounding_steps(version: VersionRecord) -> dict[str, float]:
+    return (version.manifest.get("rounding") or {}).get("steps", {})
+
+
+def is_statistic(spec: Json, name: str) -> bool:
+    patterns = ("*running_mean", "*running_var", *spec["optimizer"]["buffer_tensors"])
+    return any(fnmatchcase(name, pattern) for pattern in patterns)
 
 
 class TaskReference:
@@ -71,7 +86,8 @@ class TaskReference:
         self._recent_staleness = 0.0
 
     def compute_versions(self) -> Iterator[Tensors]:
-        """Yield versions 1 and later, in float64. Integer tensors are not yet rounded."""
+        """Yield versions 1 and later, in float64, before integers or patches are rounded."""
+        version_residuals: Tensors = {}
         for number, previous in enumerate(self._versions[:-1], 1):
             updates = list_updates(self._record, self._task, number)
             staleness = np.average(
@@ -79,17 +95,18 @@ class TaskReference:
                 weights=[update.trunk_count * update.discount for update in updates],
             )
             self._recent_staleness = max(staleness, 0.9 * self._recent_staleness)
-            yield {
-                name: self._compute_tensor(name, tensor, updates)
+            exact = {
+                name: self._compute_tensor(name, tensor, updates) + version_residuals.get(name, 0)
                 for name, tensor in previous.tensors.items()
             }
+            version = self._versions[number]
+            version_residuals = {
+                x: exact[x] - version.tensors[x] for x in get_rounding_steps(version)
+            }
+            yield exact
 
     def _is_head(self, name: str) -> bool:
         return any(fnmatchcase(name, x) for x in self._spec.get("head_tensors", ()))
-
-    def _is_statistic(self, name: str) -> bool:
-        patterns = ("*running_mean", "*running_var", *self._spec["optimizer"]["buffer_tensors"])
-        return any(fnmatchcase(name, pattern) for pattern in patterns)
 
     def _get_base(self, name: str, update: Update) -> np.ndarray:
         return self._versions[update.base_version].tensors[name]
@@ -98,7 +115,7 @@ class TaskReference:
         counts = np.array([x.own_count if self._is_head(name) else x.trunk_count for x in updates])
         weights = counts * [update.discount for update in updates]
         deltas = np.array([self._compute_sent_delta(name, x) for x in updates], np.float64)
-        if self._is_statistic(name):
+        if is_statistic(self._spec, name):
             bases = np.array([self._get_base(name, update) for update in updates])
             mean = np.average(bases + deltas, axis=0, weights=weights)
             return np.maximum(mean, 0) if name.endswith("running_var") else mean
@@ -117,7 +134,7 @@ class TaskReference:
         delta = deltas[0] if len(deltas) == 1 else (base + np.mean(deltas, axis=0)) - base
         delta = delta + self._residuals.get((update.box, name), 0)
         sent = ROUNDINGS[self._spec.get("encoding", "native")](delta)
-        if not self._is_statistic(name):
+        if not is_statistic(self._spec, name):
             self._residuals[update.box, name] = delta - sent
         return sent
 

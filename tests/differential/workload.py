@@ -16,12 +16,16 @@ def create_generator(*key: object) -> np.random.Generator:
 
 
 def create_model(seed: int, task: str) -> Tensors:
-    """All tasks have the same trunk. `weight` spans two groups of the int8 encoding."""
+    """All tasks have the same trunk. `weight` spans two groups of the int8 encoding.
+
+    `table` is large enough for a `quantized` task to round it in its versions.
+    """
     trunk, head = create_generator(seed), create_generator(seed, task)
     return {
         "weight": trunk.standard_normal((30, 50), np.float32),
         "bias": trunk.standard_normal(7),
         "codebook": trunk.standard_normal(5, np.float32),
+        "table": trunk.standard_normal(4096, np.float32),
         "norm.running_mean": np.zeros(16, np.float32),
         "norm.running_var": np.ones(16, np.float32),
         "norm.num_batches_tracked": np.array(0),

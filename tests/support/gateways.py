@@ -78,9 +78,12 @@ class Gateway:
 
     def list_sent_sums(self) -> list[set[str]]:
         """Return the boxes in each sum that left, from the egress log."""
-        paths = self.directory.glob("state/egress-worker-*.jsonl")
-        records = [json.loads(line) for path in paths for line in path.read_text().splitlines()]
+        records = self.read_egress_log()
         return [{lease.partition(":")[0] for lease in item["leases"]} for item in records]
+
+    def read_egress_log(self) -> list[dict[str, Any]]:
+        paths = self.directory.glob("state/egress-worker-*.jsonl")
+        return [json.loads(line) for path in paths for line in path.read_text().splitlines()]
 
 
 def submit_task(client: Client, name: str, model: Any = MODEL, **fields: Any) -> None:
@@ -101,7 +104,9 @@ class ScriptedBox:
         self._directory = directory
         self._site = site
         self._token = client.admin.create_site_token(site).token
-        self._capacity = messages.Capacity(1, 4, 1000, 1000, (dataset,), ("trainer",))
+        self._capacity = messages.Capacity(
+            1, 4, 1000, 1000, (dataset,), ("trainer",), features=("quantized", "clipping")
+        )
 
     async def __aenter__(self) -> "ScriptedBox":
         with contextlib.closing(EgressLog(self._directory / "egress.log")) as log:
@@ -158,7 +163,16 @@ class ScriptedBox:
         base = view_tensors(self.model)
         trained = {"weight": base["weight"] + np.float32(step), "count": base["count"] + 1}
         body = encode_update(self.model, trained).data
-        scalars = {self.grant.members[0].task: {"loss": loss}}
+        return await self.upload_body(body, sample_count, loss, address)
+
+    async def upload_body(
+        self,
+        body: Any,
+        sample_count: int = 10,
+        loss: float | None = 1.0,
+        address: str | None = None,
+    ) -> CompletedUpload:
+        scalars = {} if loss is None else {self.grant.members[0].task: {"loss": loss}}
         request = Upload(self.grant.ticket, len(body), compute_digest(body), sample_count, scalars)
         upload = await self.transfers.upload(
             lambda: [address or self.grant.bulk_address], request, [body]
