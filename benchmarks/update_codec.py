@@ -1,0 +1,116 @@
+"""Times the encodings of one large update on one core: `python benchmarks/update_codec.py`.
+
+Each row encodes a delta, and then checks and adds it as a worker does: alone, and as one of a sum
+of 16. The encodings alternate, and every result is compared with its delta.
+"""
+
+import argparse
+import time
+from collections import deque
+from collections.abc import Callable
+
+import numpy as np
+
+from lomara.aggregation import (
+    Term,
+    UpdateScanner,
+    accumulate_terms_in_steps,
+    get_sum_layout,
+)
+from lomara.aggregation.validation import validate_quantized_update
+from lomara.protocol.limits import MAX_UPDATE_NORM
+from lomara.protocol.quantization import create_quantization
+from lomara.protocol.tensors import (
+    Array,
+    Buffer,
+    Layout,
+    compute_digest,
+    encode_update,
+    parse_layout,
+    serialize_tensors,
+    view_tensors,
+)
+from lomara.protocol.tensors.quantizer import create_update_quantizer, measure_quantized_size
+
+ROW_LENGTH = 1024
+SUM_SIZE = 16
+PART_BYTES = 256 * 1024  # As a worker receives them.
+
+
+def create_delta(kind: str, parameter_count: int, generator: np.random.Generator) -> Array:
+    shape = (parameter_count // ROW_LENGTH, ROW_LENGTH)
+    delta = generator.standard_normal(shape, np.float32)
+    if kind == "even":  # As from Adam.
+        delta = np.tanh(2 * delta)
+    elif kind == "uneven":  # As from SGD, whose rows and columns have their own scales.
+        delta *= generator.lognormal(0, 1, (shape[0], 1)) * generator.lognormal(0, 0.7, shape[1])
+    elif kind == "embedding":
+        delta.reshape(-1, 128)[generator.random(delta.size // 128) > 0.05] = 0
+    return delta
+
+
+def measure_milliseconds(function: Callable[[], object]) -> float:
+    start_time = time.process_time()
+    function()
+    return 1000 * (time.process_time() - start_time)
+
+
+def check_update(update: Buffer, digest: str, layout: Layout, bits: float | None) -> None:
+    if bits is not None:
+        quantization = create_quantization(measure_quantized_size(layout, ()), bits)
+        validate_quantized_update(update, layout, quantization, 1, expected_digest=digest)
+        return
+    scanner = UpdateScanner(layout, "native")
+    for start in range(0, len(update), PART_BYTES):
+        scanner.consume(memoryview(update)[start : start + PART_BYTES])
+    assert scanner.compute_accepted_norm(digest, MAX_UPDATE_NORM) is not None
+
+
+def measure_encoding(model: Buffer, delta: Array, bits: float | None) -> str:
+    """`bits` is None for `native`."""
+    layout, trained, start_time = parse_layout(model), {"weight": delta}, time.process_time()
+    update: Buffer = b""
+    if bits is None:
+        update = encode_update(model, trained).data
+    else:
+        update = create_update_quantizer(model, trained).encode(bits)
+    encode_seconds, digest = time.process_time() - start_time, compute_digest(update)
+    total = np.ones(get_sum_layout(layout).size, np.uint8).data
+    # Separate copies, so that the terms of a sum do not share the CPU cache.
+    terms = [Term(np.array(memoryview(update)).data, 1 / SUM_SIZE) for _ in range(SUM_SIZE)]
+
+    def add_terms(terms: list[Term], add: bool) -> None:
+        deque(accumulate_terms_in_steps(total, layout, terms, add=add), maxlen=0)
+
+    check_ms = measure_milliseconds(lambda: check_update(update, digest, layout, bits))
+    sum_ms = measure_milliseconds(lambda: add_terms(terms, add=False)) / SUM_SIZE
+    mean, energy = view_tensors(total)["weight"], np.square(delta).sum(dtype=float)
+    assert abs((mean * delta).sum(dtype=float) / energy - 1) < 0.02
+    variance = np.square(mean - delta).sum(dtype=float) / energy
+    add_ms = measure_milliseconds(lambda: add_terms(terms[:1], add=True))
+    return (
+        f"{len(update) / 1e6:8.2f} {variance:8.3f} {encode_seconds:8.2f} {check_ms:8.1f} "
+        f"{check_ms + add_ms:8.1f} {check_ms + sum_ms:8.1f}"
+    )
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--parameters", type=int, default=50_000_000)
+    parser.add_argument("--bits", type=float, nargs="+", default=[0.25])
+    parser.add_argument("--deltas", nargs="+", default=["even", "normal", "uneven", "embedding"])
+    parser.add_argument("--repeats", type=int, default=3)
+    options = parser.parse_args()
+    columns = ("MB", "variance", "encode s", "check ms", "alone ms", "in 16 ms")
+    print(f"{'delta':10} {'bits':>6}", *(f"{name:>8}" for name in columns))
+    for kind in options.deltas:
+        delta = create_delta(kind, options.parameters, np.random.default_rng())
+        model = serialize_tensors({"weight": np.zeros_like(delta)})
+        for bits in [None, *options.bits] * options.repeats:
+            print(
+                f"{kind:10} {bits or 'native':>6}", measure_encoding(model, delta, bits), flush=True
+            )
+
+
+if __name__ == "__main__":
+    main()
