@@ -8,7 +8,7 @@ import pytest
 from scipy.optimize import linprog
 from support.histories import check_events, create_boxes, create_lease, create_task
 
-from lomara.verification import entitlement, history
+from lomara.verification import entitlement, history, step_program
 
 
 def get_entitled_slots(*parts):
@@ -116,6 +116,13 @@ CASES = {
 }
 
 
+@pytest.fixture(params=["simplex", "interior point"])
+def any_method(request, monkeypatch):
+    if request.param == "interior point":
+        monkeypatch.setattr(entitlement, "MAX_SIMPLEX_COLUMN_COUNT", 0)
+
+
+@pytest.mark.usefixtures("any_method")
 @pytest.mark.parametrize("case", CASES)
 def test_entitlement_equals_manual_division(case):
     parts, expected = CASES[case]
@@ -124,7 +131,7 @@ def test_entitlement_equals_manual_division(case):
 
 
 def test_failure_of_the_solver_is_an_error_and_not_a_lower_entitlement(monkeypatch):
-    monkeypatch.setattr(entitlement.StepProgram, "maximize_step", lambda *arguments: None)
+    monkeypatch.setattr(step_program.StepProgram, "maximize_step", lambda *arguments: None)
 
     with pytest.raises(RuntimeError, match="linear program failed"):
         get_entitled_slots(create_boxes(10), create_tasks("abc"))
@@ -159,6 +166,7 @@ def divide_per_box(boxes, tasks):
     return {task.task: level for task, level in zip(tasks, levels, strict=True)}
 
 
+@pytest.mark.usefixtures("any_method")
 @pytest.mark.parametrize("seed", range(25))
 def test_entitlement_equals_per_box_reference(seed):
     generator = random.Random(seed)
@@ -187,3 +195,40 @@ def test_entitlement_equals_per_box_reference(seed):
     actual = get_entitled_slots(boxes, tasks)
 
     assert actual == pytest.approx(divide_per_box(boxes, tasks), abs=1e-3)
+
+
+def create_random_fleet(generator):
+    """Tasks of one dataset and size can share columns, but their own limits often bind."""
+    datasets = "uvwxyz"[: generator.randint(1, 6)]
+    events = []
+    for index in range(20):
+        events += create_boxes(
+            generator.randint(1, 5),
+            f"class{index}",
+            datasets=tuple(generator.sample(datasets, generator.randint(1, len(datasets)))),
+            slot_count=generator.randint(1, 3),
+            compute_units=generator.choice([4, 6]),
+            uplink_mbps=generator.choice([5, 10]),
+        )
+    for index in range(generator.randint(5, 25)):
+        tenant = generator.randint(1, 4)
+        keys = {
+            "weight": generator.choice([1, 2, 20]),
+            "dataset": generator.choice(datasets),
+            "compute_units": generator.choice([1, 2, 3]),
+            "train_seconds": generator.choice([1, 5, 20]),
+            "max_leases": generator.choice([None, None, None, 3]),
+            "uplink_mbps": generator.choice([None, None, 4]),
+        }
+        events.append(create_task(f"t{index}", tenant=f"x{tenant}", tenant_weight=tenant, **keys))
+    return events
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_method_for_large_programs_gives_the_same_entitlements(seed, monkeypatch):
+    events = create_random_fleet(random.Random(seed))
+    expected = get_entitled_slots(events)
+
+    monkeypatch.setattr(entitlement, "MAX_SIMPLEX_COLUMN_COUNT", 0)
+
+    assert get_entitled_slots(events) == pytest.approx(expected, rel=1e-4, abs=1e-3)

@@ -5,7 +5,7 @@ import math
 import pytest
 from support.histories import check_events, create_boxes, create_lease, create_task, create_version
 
-from lomara.verification import history
+from lomara.verification import bound, history
 from lomara.verification.report import create_report
 
 ONE_BOX = [*create_boxes(1), create_task("a")]
@@ -160,6 +160,19 @@ def test_bound_of_fleet_limited_by_slots():
     report = check_events(create_boxes(100, slot_count=1), tasks, end_time=1200, include_bound=True)
 
     assert report.updates_per_hour_bound == pytest.approx(50 * 60, rel=0.005)
+
+
+def test_bound_with_merged_classes_keeps_each_task_on_its_own_boxes(monkeypatch):
+    events = [*create_boxes(90, slot_count=1), create_task("common")]
+    events += create_boxes(10, "rare", slot_count=1, datasets=("data", "rare"))
+    events += [create_task(name, dataset="rare") for name in "ab"]
+    monkeypatch.setattr(bound, "MAX_EXACT_PAIR_COUNT", 0)
+    monkeypatch.setattr(bound, "_MAX_MERGED_PAIR_COUNT", 0)
+
+    report = check_events(events, end_time=1200, include_bound=True)
+
+    expected = (90 * 5 * 5) ** (1 / 3) * 180
+    assert report.updates_per_hour_bound == pytest.approx(expected, rel=0.005)
 
 
 def test_bound_allows_for_dropouts():

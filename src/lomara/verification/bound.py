@@ -6,13 +6,13 @@ TARGET_PARTICIPATION where the fleet allows it.
 """
 
 import math
-from collections import Counter
+from collections import Counter, defaultdict
 from typing import NamedTuple
 
 import numpy as np
 
 from lomara.verification.box_classes import Partition
-from lomara.verification.eligibility import Eligibility, FloatArray, IntArray
+from lomara.verification.eligibility import BoolArray, Eligibility, FloatArray, IntArray
 from lomara.verification.linear_program import ConstraintMatrix, find_least_cost
 from lomara.verification.run import Run
 from lomara.verification.share import PROMISED_SHARE, TaskShare
@@ -26,6 +26,10 @@ _TANGENT_POINTS = np.geomspace(1e-4, 1, 100)
 # With more pairs of a class and a demand, a task's limits per box hold only for its boxes together.
 # That is still an upper bound, and so many tasks rarely reach these limits.
 _MAX_LIMITED_PAIR_COUNT = 8000
+# With more pairs, a class also has boxes that differ in the most plentiful tasks. Each task is
+# still limited to the resources of its own boxes.
+MAX_EXACT_PAIR_COUNT = 50_000
+_MAX_MERGED_PAIR_COUNT = 20_000
 _INITIAL_COLUMN_STRIDE = 29  # Of a large program. Coprime with the number of slices.
 
 
@@ -88,6 +92,35 @@ def _list_demands(
     return list(demands.values())
 
 
+def _partition_boxes(
+    eligibility: Eligibility, is_borrower: BoolArray, demands: list[_Demand]
+) -> Partition:
+    uplinks = eligibility.uplink_mbps
+    uplink_bins = np.log(uplinks / uplinks.min()) // math.log(_UPLINK_BIN_RATIO)
+    columns = [eligibility.slot_counts, eligibility.compute_units, eligibility.is_slow, is_borrower]
+    columns.append(uplink_bins)
+    slot_columns: dict[bytes, IntArray] = {}
+    eligibility_columns: dict[bytes, IntArray] = {}
+    slots_per_box: defaultdict[bytes, float] = defaultdict(float)  # Entitled, by those keys.
+    for demand in demands:
+        slot_counts = eligibility.lease_slot_counts[:, demand.task_index]
+        is_eligible = eligibility.is_eligible[:, demand.task_index]
+        slot_columns[slot_counts.tobytes()] = slot_counts
+        key = (slot_counts * is_eligible).tobytes()
+        eligibility_columns[key] = slot_counts * is_eligible
+        slots_per_box[key] += demand.entitled_slots * demand.task_count / is_eligible.sum()
+    partition = Partition(np.column_stack([*columns, *eligibility_columns.values()]))
+    if partition.class_count * len(demands) <= MAX_EXACT_PAIR_COUNT:
+        return partition
+    partition = Partition(np.column_stack([*columns, *slot_columns.values()]))
+    for key in sorted(slots_per_box, key=slots_per_box.__getitem__, reverse=True):
+        finer = Partition(np.column_stack([partition.labels, eligibility_columns[key]]))
+        if finer.class_count * len(demands) > _MAX_MERGED_PAIR_COUNT:
+            break
+        partition = finer
+    return partition
+
+
 class _Program:
     """Each variable is the mean number of running leases of one task, class and slice."""
 
@@ -95,23 +128,10 @@ class _Program:
         self._tasks = list(run.tasks.values())
         self._eligibility = eligibility
         self._demands = demands
-        task_indexes = [demand.task_index for demand in demands]
         self._is_borrower = np.array([box.borrow_uplink for box in run.declarations])
-        self._partition = Partition(
-            np.column_stack(
-                [
-                    eligibility.slot_counts,
-                    eligibility.compute_units,
-                    eligibility.is_slow,
-                    self._is_borrower,
-                    np.log(eligibility.uplink_mbps / eligibility.uplink_mbps.min())
-                    // math.log(_UPLINK_BIN_RATIO),
-                    (eligibility.is_eligible * eligibility.lease_slot_counts)[:, task_indexes],
-                ]
-            )
-        )
+        self._partition = _partition_boxes(eligibility, self._is_borrower, demands)
         self._is_large = self._partition.class_count * len(demands) > _MAX_LIMITED_PAIR_COUNT
-        online = eligibility.get_online_fractions(WARM_UP_SECONDS, run.end.time)
+        online = self._online = eligibility.get_online_fractions(WARM_UP_SECONDS, run.end.time)
         self._box_counts = np.bincount(self._partition.labels, online).astype(float)
         self._uplink_mbps = self._partition.average_by_class(eligibility.uplink_mbps)
         end_times = eligibility.session_end_times
@@ -121,6 +141,8 @@ class _Program:
         self._matrix = ConstraintMatrix()
         self._limits: list[FloatArray] = []
         self._resource_rows = [self._add_rows(self._box_counts) for _ in range(3)]
+        # The same for the eligible boxes, if they are only a part of some class. By that mask.
+        self._eligible_resource_rows: dict[bytes, list[IntArray]] = {}
 
     def solve(self, share: float, participation: float) -> float | None:
         objectives = [self._add_demand(demand, share, participation) for demand in self._demands]
@@ -144,19 +166,39 @@ class _Program:
         self._limits.append(np.asarray(limits, float))
         return self._matrix.add_rows(len(limits))
 
+    def _list_resource_rows(
+        self, is_eligible: BoolArray, labels: IntArray, box_counts: FloatArray
+    ) -> list[list[IntArray]]:
+        """Return the rows for slots, compute and uplink that a task uses, for each of `labels`."""
+        class_rows = [rows[labels] for rows in self._resource_rows]
+        if np.array_equal(box_counts, self._box_counts[labels]):
+            return [class_rows]
+        key = is_eligible.tobytes()
+        if key not in self._eligible_resource_rows:
+            self._eligible_resource_rows[key] = [self._add_rows(box_counts) for _ in range(3)]
+        return [class_rows, self._eligible_resource_rows[key]]
+
     def _add_demand(self, demand: _Demand, share: float, participation: float) -> tuple[int, float]:
         """Return the column of log(rate / highest_rate), and highest_rate in updates a second."""
         eligibility, matrix, index = self._eligibility, self._matrix, demand.task_index
         task = self._tasks[index]
-        labels = np.flatnonzero(eligibility.is_eligible[self._partition.representatives, index])
-        boxes = self._partition.representatives[labels]
-        average = self._partition.average_by_class
+        is_eligible, box_labels = eligibility.is_eligible[:, index], self._partition.labels
+        eligible_boxes = np.flatnonzero(is_eligible)
+        labels, positions, eligible_counts = np.unique(
+            box_labels[eligible_boxes], return_index=True, return_counts=True
+        )
+        boxes = eligible_boxes[positions]
+
+        def average(values: FloatArray) -> FloatArray:
+            totals = np.bincount(box_labels, values * is_eligible)[labels]
+            return np.asarray(totals / eligible_counts, float)[:, None]
+
         uplink_mbps = self._uplink_mbps[labels, None]
-        fractions = average(eligibility.uplink_fractions[:, index])[labels, None]
+        fractions = average(eligibility.uplink_fractions[:, index])
         if task.uplink_mbps is None:
             fractions = np.maximum(fractions, _SLICE_FRACTIONS)
         upload_seconds = task.update_mb * 8 / (fractions * uplink_mbps)
-        seconds = average(eligibility.fixed_seconds[:, index])[labels, None] + upload_seconds
+        seconds = average(eligibility.fixed_seconds[:, index]) + upload_seconds
         # A box that borrows needs a lease's uplink only during its upload.
         held_fractions = np.where(self._is_borrower[boxes, None], upload_seconds / seconds, 1)
         # Of the leases that start, exp(-hazard * seconds) finish; the others run for a part.
@@ -168,10 +210,11 @@ class _Program:
             task.compute_units / eligibility.compute_units[boxes, None].clip(1e-30),
             fractions * held_fractions,
         )
-        for rows, size in zip(self._resource_rows, sizes, strict=True):
-            matrix.add_entries(rows[labels, None], columns, size * demand.task_count * demand.usage)
+        box_counts = np.bincount(box_labels, self._online * is_eligible).astype(float)[labels]
+        for resource_rows in self._list_resource_rows(is_eligible, labels, box_counts):
+            for rows, size in zip(resource_rows, sizes, strict=True):
+                matrix.add_entries(rows[:, None], columns, size * demand.task_count * demand.usage)
         # A box holds one lease of the task at a time, and contributes once per version.
-        box_counts = self._box_counts[labels]
         box_limits = box_counts.sum(keepdims=True) if self._is_large else box_counts
         matrix.add_entries(self._add_rows(box_limits)[:, None], columns, 1)
         per_round = rates * task.round_seconds

@@ -80,24 +80,29 @@ def _has_free_slot(
     is_open = (eligibility.session_start_times <= time) & (time < eligibility.session_end_times)
     is_online[eligibility.session_declarations[is_open]] = True
     slack = 1 + ROUNDING_TOLERANCE
-    for index, (name, task) in enumerate(run.tasks.items()):
+    # In a busy fleet these are few.
+    boxes = np.flatnonzero(is_online & (used_slots + 1 <= eligibility.slot_counts * slack))
+    free_slots, free_compute, free_uplink = (
+        amounts[boxes, None]
+        for amounts in (
+            eligibility.slot_counts * slack - used_slots,
+            eligibility.compute_units * slack - used_compute,
+            slack - used_uplink / eligibility.uplink_mbps,
+        )
+    )
+    tasks = list(run.tasks.values())
+    fits = (  # [index in boxes, task]
+        eligibility.is_eligible[boxes]
+        & (eligibility.lease_slot_counts[boxes] <= free_slots)
+        & (np.array([task.compute_units for task in tasks]) <= free_compute)
+        & (eligibility.uplink_fractions[boxes] <= free_uplink)
+    )
+    for index in np.flatnonzero(fits.any(0)).tolist():
+        task, name = tasks[index], tasks[index].task
         if not any(start <= time < end for start, end in run.pending_periods[name]):
             continue
-        is_free = (
-            is_online
-            & eligibility.is_eligible[:, index]
-            & (
-                used_slots + eligibility.lease_slot_counts[:, index]
-                <= eligibility.slot_counts * slack
-            )
-            & (used_compute + task.compute_units <= eligibility.compute_units * slack)
-            & (
-                used_uplink / eligibility.uplink_mbps + eligibility.uplink_fractions[:, index]
-                <= slack
-            )
-        )
-        if not is_free.any():
-            continue
+        is_free = np.zeros(box_count, bool)
+        is_free[boxes] = fits[:, index]
         own_rows = active_rows[table.task_indexes[active_rows] == index]
         if task.max_leases is not None and len(own_rows) >= task.max_leases:
             continue

@@ -10,25 +10,36 @@ from lomara.verification.eligibility import FloatArray, IntArray
 from lomara.verification.linear_program import create_solver
 
 _FEASIBILITY_TOLERANCE = 1e-7  # The solver's own.
+_INTERIOR_POINT_TOLERANCE = 1e-6  # Relative. The solver's own is 1e-8.
 _STATUS = highspy.HighsModelStatus
 
 
 class Solution(NamedTuple):
     step: float
     duals: FloatArray  # Per row: how much the step grows per unit of its limit.
+    values: FloatArray  # Per column.
 
 
 class StepProgram:
     """Maximizes `step` subject to `matrix @ x + step * direction <= limits` and bounds on x >= 0.
 
-    Each solution starts from the last one's basis. Each row (i, j) of `ordered_columns` also
-    requires x[i] <= x[j]. These outnumber the other rows tenfold and rarely bind, so the solver
-    has one only while it matters.
+    With the simplex method, each solution starts from the last one's basis. Each row (i, j) of
+    `ordered_columns` also requires x[i] <= x[j]. These outnumber the other rows tenfold and rarely
+    bind, so the solver has one only while it matters.
     """
 
     def __init__(
-        self, matrix: "csr_array[np.float64, tuple[int, int]]", ordered_columns: IntArray
+        self,
+        matrix: "csr_array[np.float64, tuple[int, int]]",
+        ordered_columns: IntArray,
+        *,
+        uses_interior_point: bool,
     ) -> None:
+        self._uses_interior_point = uses_interior_point
+        # By this fraction, a solution may exceed what is feasible.
+        self.relative_tolerance = (
+            _INTERIOR_POINT_TOLERANCE if uses_interior_point else _FEASIBILITY_TOLERANCE
+        )
         self._row_count, self._step_column = matrix.shape
         self._ordered_columns = ordered_columns
         self._added_pairs = np.empty(0, np.int64)  # One per row after those of `matrix`.
@@ -61,13 +72,18 @@ class StepProgram:
             solution = solver.getSolution()
             values = np.array(solution.col_value)
             if not self._add_violated_rows(values):
-                return Solution(values[-1], -np.array(solution.row_dual[: self._row_count]))
+                return Solution(values[-1], -np.array(solution.row_dual[: self._row_count]), values)
         return None
 
     def _run_solver(self) -> bool:
+        if self._uses_interior_point:
+            # A vertex would also use the few boxes of each class as unevenly as it can.
+            self._solver.setOptionValue("solver", "ipm")
+            self._solver.setOptionValue("run_crossover", "off")
         self._solver.run()
         if self._solver.getModelStatus() not in (_STATUS.kOptimal, _STATUS.kInfeasible):
-            self._solver.clearSolver()  # A warm start can end with the status kUnknown.
+            self._solver.clearSolver()  # A warm start or an interior point can end with kUnknown.
+            self._solver.setOptionValue("run_crossover", "on")
             self._solver.run()
         return self._solver.getModelStatus() == _STATUS.kOptimal
 
@@ -90,7 +106,7 @@ class StepProgram:
         return count > 0
 
     def _remove_slack_rows(self) -> None:
-        if len(self._added_pairs) > self._row_count:
+        if len(self._added_pairs) > self._row_count and not self._uses_interior_point:
             statuses = self._solver.getBasis().row_status[self._row_count :]
             is_slack = np.array([item == highspy.HighsBasisStatus.kBasic for item in statuses])
             rows = (self._row_count + np.flatnonzero(is_slack)).astype(np.int32)
