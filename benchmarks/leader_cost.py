@@ -4,54 +4,48 @@
 
 Three real coordinators with etcd serve the `headroom` workload: 120,000 boxes on 84 mock workers,
 and 140 tasks that are submitted through the API. Then 40% of the boxes reconnect, and then the
-leader fails. The leader gets the last usable core, and the mocks another. Times are real.
+leader's node fails. Each cell has one process of mocks. With over twice as many usable cores as
+cells, each leader and each mock process gets one. Times are real.
 """
 
 import argparse
 import asyncio
 import contextlib
-import gc
 import itertools
-import logging
+import math
 import os
 import tempfile
 import time
-from functools import partial
+from multiprocessing import RawValue, get_context
 from pathlib import Path
 from typing import NamedTuple
 
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 
+import psutil
 import uvloop
-from api.cluster import MemoryWorker, wait_until
 from headroom_variants import create_headroom_workload
-from mock_fleet import MockFleet, MockGateway, MockWorker
+from mock_cell import CellCounters, run_mock_cell
 from msgspec.structs import replace
+from support.waiting import wait_until_async as wait_until
 
-from lomara.agent.site.egress import EgressLog
-from lomara.agent.site.identity import load_or_enrol
-from lomara.aggregator.discovery import create_link_settings
-from lomara.aggregator.tickets import TicketSigner
-from lomara.config import NodeSpec, load_node_config
+from lomara.config import NodeSpec
 from lomara.deployment.initialize import create_cluster
 from lomara.deployment.local import LocalCluster
 from lomara.deployment.ports import PortAllocator
 from lomara.protocol.errors import LomaraError
-from lomara.protocol.gateways import get_gateway_node_name
-from lomara.protocol.link import WorkerInfo
 from lomara.runtime.concurrency import call_in_thread, run_with_background
 from lomara.runtime.process import tune_process
 from lomara.simulation.faults.injector import FaultInjector
 from lomara.simulation.models import ModelCatalog
+from lomara.simulation.population import Population
+from lomara.simulation.site_cells import divide_sites
 from lomara.simulation.workload import Scale, create_task_spec
-from lomara.transport.server import BulkServer
 
 COORDINATORS = ("node0", "node1", "node2")
 # (aggregators, workers on each), without and with gateways.
 DIRECT_CENTRE = (14, 6)
 GATEWAY_CENTRE = (5, 3)
-GATEWAYS_PER_SITE = 2
-SPOOL_BYTES = 2**49
 SIZE_SCALE = 0.002
 # Real seconds after the first submission.
 RECONNECTION_TIME = 60.0
@@ -83,107 +77,100 @@ class Benchmark:
         self._workload = workload
         self._options = options
         self._cores = sorted(os.sched_getaffinity(0))
-        self._fleet = MockFleet(workload, options.time_scale)
         catalog = ModelCatalog(workload)
         self._submissions = [
             (create_task_spec(workload, task), catalog.create_initial_model(task.name))
             for task in workload.tasks
         ]
-        self._coordinators = {}  # The process of each running coordinator, by node.
-        self._cpu_seconds = {}  # At the last sample, by node.
-        self._leader = None
+        self._mocks = []  # The process of each cell's mocks.
+        self._counters = [RawValue(CellCounters) for _ in range(options.cells)]
+        self._leaders = []  # The process of each cell's leader.
         self._start_time = self._submission_seconds = 0.0
         self.samples = []
-        self.cut_off_workers = set()  # Those that would have closed their boxes' connections.
 
     async def run(self):
-        async with contextlib.AsyncExitStack() as stack:
-            for node in self._cluster.config.aggregators:
-                config = await self._add_aggregator(stack, node)
-            if self._options.gateways:
-                await self._add_gateways(config)
-            await run_with_background(self._run_phases(), self._fleet.run_links())
+        try:
+            self._start_mocks()
+            await run_with_background(self._run_phases(), self._watch_mocks())
+        finally:
+            for process in self._mocks:
+                process.kill()
 
-    async def _add_aggregator(self, stack, node):
-        config = load_node_config(self._cluster.directory.get_node_directory(node.name))
-        store = MemoryWorker()
-
-        async def store_model(connection, request):
-            self._fleet.blob_ids[node.name].add(request.id)
-            await store.handle_request(connection, request)
-
-        server = BulkServer(partial(partial, store_model), 1000)
-        port = await server.listen("127.0.0.1", 0, config.credentials.create_server_context())
-        stack.push_async_callback(server.close)
-        for index in node.worker_indexes:
-            address = f"127.0.0.1:{port}"
-            info = WorkerInfo(f"{node.name}/{index}", node.name, "", "", address, SPOOL_BYTES)
-            self._fleet.add_worker(MockWorker(self._fleet, create_link_settings(config), info))
-        return config
-
-    async def _add_gateways(self, config):
-        """`config` is that of any node, which has the coordinators' addresses and the secret."""
-        fleet, signer = self._fleet, TicketSigner(config.ticket_secret)
-        central_workers = itertools.cycle(list(fleet.workers.values()))
-        for site, index in itertools.product(fleet.population.sites, range(GATEWAYS_PER_SITE)):
-            name = f"{site}-gateway-{index}"
-            directory = self._cluster.directory.path / name
-            directory.mkdir()
+    def _start_mocks(self):
+        site_cells = divide_sites(Population(self._workload).sites, self._options.cells)
+        if self._options.cells > 1:
             with self._cluster.create_client(120) as client:
-                token = client.admin.create_site_token(site).token
-            with contextlib.closing(EgressLog(directory / "egress.jsonl")) as log:
-                profile = await load_or_enrol(
-                    directory / "identity", token, "gateway", name, None, log
-                )
-            node = get_gateway_node_name(site, name)
-            settings = create_link_settings(config)._replace(
-                node=node, ssl_context=profile.credentials.create_client_context()
-            )
-            address = "127.0.0.1:1"  # No mock dials it.
-            info = WorkerInfo(f"{node}/0", node, address, address, "", SPOOL_BYTES, site=site)
-            fleet.add_worker(MockGateway(fleet, settings, info, signer, next(central_workers)))
+                for site, cell in site_cells.items():
+                    client.admin.set_site_cell(site, cell)
+        for cell, counters in enumerate(self._counters):
+            sites = [site for site in site_cells if site_cells[site] == cell]
+            directory = self._cluster.directory
+            arguments = (directory, self._workload, self._options, cell, sites, counters)
+            self._mocks.append(get_context("spawn").Process(target=run_mock_cell, args=arguments))
+            self._mocks[-1].start()
+
+    async def _watch_mocks(self):
+        await wait_until(lambda: not all(x.is_alive() for x in self._mocks), math.inf, 1.0)
+        raise RuntimeError("a mock process has exited")
 
     async def _run_phases(self):
-        fleet, workload, submissions = self._fleet, self._workload, self._submissions
-        await wait_until(lambda: all(worker.session_count for worker in fleet.workers.values()))
-        first_status = await self._injector.wait_for_leader()
-        self._pin_processes(first_status.leader)
-        fleet.connect_boxes()
-        await wait_until(lambda: fleet.welcome_count >= workload.fleet.box_count, 60)
-        gc.disable()
+        workload, submissions, cells = self._workload, self._submissions, self._counters
+        first_leaders = await self._find_leaders()
+        self._pin_processes(first_leaders)
+        await wait_until(lambda: all(cell.is_connected for cell in cells), math.inf, 0.1)
         self._start_time = time.monotonic()
+        for cell in cells:
+            cell.start_time = self._start_time
         await run_with_background(
             self._sleep_until(END_TIME),
-            fleet.run_workload(),
             self._record_samples(),
             self._fail_leader(),
             self._read_versions(),
             *(self._submit_tasks(submissions[i::SUBMITTER_COUNT]) for i in range(SUBMITTER_COUNT)),
         )
-        status = await self._injector.wait_for_leader()
-        assert status.task_count == len(workload.tasks)
+        assert (await self._injector.wait_for_leader()).task_count == len(workload.tasks)
+        leaders = zip(first_leaders, await self._find_leaders(), strict=True)
+        changes = [last.epoch - first.epoch for first, last in leaders]
         print(f"the submissions took {self._submission_seconds:.1f} s")
-        print(f"leader changes (1 is planned): {status.epoch - first_status.epoch}")
-        print(f"sessions lost: {sum(item.session_count - 1 for item in fleet.workers.values())}")
-        print(f"workers that would have shed their boxes: {len(self.cut_off_workers)}")
+        print(f"leader changes by cell (1 is planned for those on the failed node): {changes}")
+        print(f"sessions lost: {sum(cell.lost_session_count for cell in cells):.0f}")
+        print(
+            f"workers that would have shed their boxes: {sum(x.cut_off_count for x in cells):.0f}"
+        )
 
     async def _sleep_until(self, seconds):
         await asyncio.sleep(self._start_time + seconds - time.monotonic())
 
-    def _pin_processes(self, leader):
-        *other_cores, mock_core, leader_core = self._cores
-        os.sched_setaffinity(0, [mock_core])
-        for name in COORDINATORS:
-            for process in self._cluster.list_processes(name):
-                is_coordinator = "lomara.coordinator.server" in process.cmdline()
-                if is_coordinator:
-                    self._coordinators[name] = process
-                cores = [leader_core] if is_coordinator and name == leader else other_cores
-                for thread in process.threads():
-                    with contextlib.suppress(ProcessLookupError):
-                        os.sched_setaffinity(thread.id, cores)
-        self._leader = leader
-        print(f"leader: {leader}, process {self._coordinators[leader].pid}", flush=True)
+    async def _find_leaders(self, failed_node=None):
+        """Return the status of each cell, or of the cluster if it has only one."""
+        while True:
+            status = await self._injector.wait_for_leader()
+            cells = status.cells or [status]
+            if all(cell.leader not in (None, failed_node) for cell in cells):
+                return cells
+
+    def _pin_processes(self, leaders):
+        """Give each leader and each mock process a core, if that leaves one for the rest."""
+        coordinators = {
+            (name, int(command[-1]) if "--cell" in command else 0): process
+            for name in COORDINATORS
+            for process in self._cluster.list_processes(name)
+            if "lomara.coordinator.server" in (command := process.cmdline())
+        }
+        self._leaders = [coordinators[item.leader, cell] for cell, item in enumerate(leaders)]
+        print(
+            f"leaders: {[(x.leader, y.pid) for x, y in zip(leaders, self._leaders, strict=True)]}",
+            flush=True,
+        )
+        mocks = [psutil.Process(process.pid) for process in self._mocks]
+        pinned = dict(zip([*self._leaders, *mocks], reversed(self._cores), strict=False))
+        if not (other_cores := self._cores[: -2 * len(leaders)]):
+            return
+        for process in (psutil.Process(), *mocks, *self._cluster.list_processes()):
+            cores = [pinned[process]] if process in pinned else other_cores
+            for thread in process.threads():
+                with contextlib.suppress(ProcessLookupError):
+                    os.sched_setaffinity(thread.id, cores)
 
     async def _submit_tasks(self, submissions):
         with self._cluster.create_client(120) as client:
@@ -199,36 +186,33 @@ class Benchmark:
                     await call_in_thread(client.get_version, task.name)
 
     async def _fail_leader(self):
+        await self._sleep_until(FAILOVER_TIME - 1)
+        leader = (await self._find_leaders())[self._options.failed_cell].leader
         await self._sleep_until(FAILOVER_TIME)
-        leader = self._fleet.granting_node
-        del self._coordinators[leader]
         await self._injector.start_fault(self._options.fault, [leader])
-        await wait_until(lambda: self._fleet.granting_node != leader)
-        self._pin_processes(self._fleet.granting_node)
+        self._pin_processes(await self._find_leaders(failed_node=leader))
 
     async def _record_samples(self):
-        fleet, leader_cpu_seconds = self._fleet, 0.0
+        cells, leader_cpu_seconds, previous_seconds = self._counters, 0.0, {}
         while True:
-            for name, process in self._coordinators.items():
-                cpu_seconds = sum(process.cpu_times()[:2])
-                if name == self._leader:
-                    leader_cpu_seconds += cpu_seconds - self._cpu_seconds.get(name, cpu_seconds)
-                self._cpu_seconds[name] = cpu_seconds
-            now = time.monotonic()
+            cpu_seconds = {}
+            for process in self._leaders:
+                with contextlib.suppress(psutil.NoSuchProcess):
+                    cpu_seconds[process] = sum(process.cpu_times()[:2])
+            for process in cpu_seconds.keys() & previous_seconds.keys():
+                leader_cpu_seconds += cpu_seconds[process] - previous_seconds[process]
+            previous_seconds, now = cpu_seconds, time.monotonic()
             self.samples.append(
                 Sample(
                     now - self._start_time,
-                    fleet.used_slot_count / fleet.online_slot_count,
-                    fleet.lease_count,
-                    fleet.acknowledged_count,
+                    sum(x.used_slot_count for x in cells) / sum(x.online_slot_count for x in cells),
+                    sum(cell.lease_count for cell in cells),
+                    sum(cell.acknowledged_count for cell in cells),
                     leader_cpu_seconds,
-                    time.process_time(),
-                    now - fleet.last_grant_time,
+                    sum(cell.cpu_seconds for cell in cells),
+                    now - min(cell.last_grant_time for cell in cells),
                 )
             )
-            self.cut_off_workers |= {
-                name for name, worker in fleet.workers.items() if not worker.link.has_quorum
-            }
             await asyncio.sleep(SAMPLE_SECONDS)
 
 
@@ -243,7 +227,7 @@ def describe_load(samples):
     return (
         f"{lease_count / seconds:,.0f} leases/s, "
         f"{(last.acknowledged_count - first.acknowledged_count) / seconds:,.0f} updates/s, "
-        f"leader {cpu_seconds / seconds:.0%} of a core, "
+        f"leaders {cpu_seconds / seconds:.0%} of a core, "
         f"{cpu_seconds / max(lease_count, 1) * 1e6:.0f} us per lease, "
         f"mocks {(last.mock_cpu_seconds - first.mock_cpu_seconds) / seconds:.0%}"
     )
@@ -298,8 +282,11 @@ def create_local_cluster(path, options):
         NodeSpec(name=f"store{index}", roles=("aggregator",), worker_count=worker_count)
         for index in range(aggregator_count)
     ]
-    nodes = [replace(node, base_port=ports.allocate_range(node.port_count)) for node in nodes]
-    return LocalCluster(create_cluster(path, nodes, time_scale=options.time_scale), ports)
+    nodes = [
+        replace(x, base_port=ports.allocate_range(x.port_count * options.cells)) for x in nodes
+    ]
+    directory = create_cluster(path, nodes, cell_count=options.cells, time_scale=options.time_scale)
+    return LocalCluster(directory, ports)
 
 
 def main():
@@ -307,6 +294,8 @@ def main():
     parser.add_argument("--fleet-scale", type=float, default=1.0)
     parser.add_argument("--tasks", type=int, default=140, help="They repeat the consortium's 14.")
     parser.add_argument("--sites", type=int, default=40)
+    parser.add_argument("--cells", type=int, default=1)
+    parser.add_argument("--failed-cell", type=int, default=0, help="Its leader's node fails.")
     parser.add_argument("--time-scale", type=float, default=1.25)
     parser.add_argument("--gateways", action="store_true", help="Two gateways serve each site.")
     parser.add_argument(
@@ -321,7 +310,6 @@ def main():
     if len(os.sched_getaffinity(0)) < 3:
         parser.error("expected at least 3 usable cores")
     tune_process()
-    logging.getLogger("asyncio").disabled = True  # It reports each abandoned TLS handshake.
     scale = Scale(arguments.fleet_scale, SIZE_SCALE, arguments.time_scale)
     workload = create_headroom_workload(scale, arguments.tasks, arguments.sites)
     reconnection_time = RECONNECTION_TIME * scale.time_scale

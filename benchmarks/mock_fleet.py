@@ -5,6 +5,7 @@ import math
 import random
 import time
 from collections import defaultdict
+from functools import partial
 from types import SimpleNamespace
 
 from lomara.aggregator.clock import ResponsiveClock
@@ -148,7 +149,7 @@ class MockGateway(MockWorker):
 class MockFleet:
     """Divides the boxes among the workers, and counts the slots in use as the boxes see them."""
 
-    def __init__(self, workload, time_scale):
+    def __init__(self, workload, time_scale, sites):
         self.workload = workload
         self.timeline = timeline.Timeline()
         self.clock = ResponsiveClock()
@@ -157,7 +158,6 @@ class MockFleet:
         self.welcome_count = self.lease_count = self.acknowledged_count = 0
         self.online_slot_count = self.used_slot_count = 0
         self.last_grant_time = 0.0  # Monotonic.
-        self.granting_node = None
         self._time_scale = time_scale
         self._start_time = math.inf  # Monotonic.
         self._start_cluster_time = 0.0
@@ -172,6 +172,7 @@ class MockFleet:
         self.reports = SimpleNamespace(append=self._send_report)
         self._box_sites = {}
         self.population = Population(workload)
+        self.population.create_boxes = partial(self.population.create_boxes, sites=sites)
         self.boxes = VirtualFleet(self.population, self.timeline, self, self._record_event)
 
     def add_worker(self, mock):
@@ -208,7 +209,7 @@ class MockFleet:
             item.deadline -= self._start_cluster_time
         self.boxes.start_leases(order, order.terms.model.size)
         self.check_slots()
-        self.last_grant_time, self.granting_node = time.monotonic(), order.node
+        self.last_grant_time = time.monotonic()
 
     def check_slots(self):
         """Call after a whole order, whose suspensions and resumptions take effect together."""

@@ -7,6 +7,7 @@ import pytest
 from yarl import URL
 
 from api.cluster import OPERATOR, wait_until
+from lomara.coordinator.api.calls import Call, Envelope
 from lomara.coordinator.dashboard import recent_shares
 from lomara.coordinator.dashboard.proxy import serve_dashboard
 from lomara.core.commands import AdvanceTime
@@ -47,9 +48,10 @@ async def test_share_history_is_bounded_and_starts_at_submission(api_cluster):
     await api_cluster.submit()
     recorder = recent_shares.ShareRecorder()
     controller = api_cluster.drivers[api_cluster.leader].controller
+    call = Call(controller, node=None, envelope=Envelope("sample_shares", identity=None))
     for _ in range(2 * recent_shares.MAX_SAMPLE_COUNT):
         controller.apply(AdvanceTime(controller.state.time + 10))
-        recorder.record_sample(recent_shares.create_sample(controller))
+        recorder.record_sample(recent_shares.create_sample(call))
     task = controller.state.tasks["xray"]
     assert len(recorder.get_history([task], 10**6).times) == recent_shares.MAX_SAMPLE_COUNT
     task.submit_time = controller.state.time  # As if it had been deleted and submitted again.

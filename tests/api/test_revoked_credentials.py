@@ -20,6 +20,7 @@ from lomara.coordinator.api import local_handlers
 from lomara.coordinator.api.operations import credentials as credential_operations
 from lomara.protocol import link, routes
 from lomara.protocol.errors import LomaraError
+from lomara.protocol.link import Directory
 from lomara.protocol.link_version import (
     encode_hello,
 )
@@ -61,11 +62,8 @@ async def test_open_link_of_a_replaced_node_is_ended(api_cluster):
 def test_worker_refuses_a_revoked_operator():
     policy, peer = AccessPolicy(insecure=False), Peer(OPERATOR, math.inf)
     policy.check_role(peer, "operator")
-    empty_lists = dict.fromkeys(["revoked_serials", "revoked_boxes", "revoked_sites"], ())
 
-    policy.update_revocations(
-        SimpleNamespace(revoked_users=[OPERATOR.name], gateway_sites={}, **empty_lists)
-    )
+    policy.update_revocations(Directory([], [], 1, [], [], [], revoked_users=(OPERATOR.name,)))
 
     with pytest.raises(LomaraError, match="is revoked"):
         policy.check_role(peer, "operator")

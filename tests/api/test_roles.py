@@ -84,6 +84,8 @@ PERMITTED_CALLERS = {
     "get_site": "operator site_admin monitor",
     "list_site_boxes": "operator site_admin monitor",
     "list_site_tasks": "operator site_admin",
+    "get_site_cell": "operator site_admin monitor",
+    "set_site_cell": "operator fleet",
     "pause_site": "operator site_admin",
     "resume_site": "operator site_admin",
     "set_site_hours": "operator site_admin",

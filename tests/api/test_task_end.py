@@ -17,8 +17,11 @@ def get_detail(scenario):
     call = SimpleNamespace(
         state=scenario.state,
         get_task=lambda: scenario.state.tasks["task"],
+        decode_cell_answers=lambda _: [],
         controller=SimpleNamespace(
-            explain_share=lambda _: ShareStatus(1, 1, 1.0, 3), get_aggregation_failure=lambda _: ""
+            state=scenario.state,
+            explain_share=lambda _: ShareStatus(1, 1, 1.0, 3),
+            get_aggregation_failure=lambda _: "",
         ),
     )
     return msgspec.json.decode(msgspec.json.encode(get_task(call)), type=TaskDetail)

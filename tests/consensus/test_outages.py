@@ -22,16 +22,14 @@ from lomara.consensus.log import SEED_FILE_NAME
 from lomara.consensus.membership import Membership, read_membership
 from lomara.consensus.messages import TransactionResult, put_key
 from lomara.core.state import ClusterState
-from lomara.deployment.backup import SNAPSHOT_BLOB_ID, restore_backup
+from lomara.deployment.backup import restore_backup
+from lomara.deployment.backup_snapshots import write_snapshots
 from lomara.deployment.membership import connect_operator
 from lomara.deployment.ports import PortAllocator
 from lomara.leadership.controller import Controller
 from lomara.protocol.errors import LomaraError
-from lomara.protocol.tensors import compute_digest
-from lomara.protocol.values import Blob
 from lomara.runtime.toml import save_toml
 from lomara.simulation.faults.disks import copy_disk, roll_back_disk, wipe_disk
-from lomara.storage.blob_store import BlobStore
 
 pytestmark = pytest.mark.slow
 
@@ -74,8 +72,7 @@ def make_log_unreadable(etcd: EtcdCluster, name: str) -> None:
 
 def restore_empty_backup(etcd: EtcdCluster, backup_directory: Path) -> None:
     snapshot = Controller(ClusterState(copy_count=2, time_scale=1.0)).save()
-    blob = Blob(SNAPSHOT_BLOB_ID, compute_digest(snapshot), len(snapshot), [])
-    BlobStore(backup_directory).write(blob, memoryview(snapshot))
+    write_snapshots(backup_directory, [snapshot])
     for name in etcd.names:
         wipe_disk(etcd.get_directory(name))
     restore_backup(backup_directory, etcd.local.directory, accept_lost_revocations=True)

@@ -81,11 +81,12 @@ class Cluster:
             copy_count=self.copy_count,
             time_scale=1.0,
             node_zones={},
+            cell_count=1,
             coordinators=list(self.machines.values()),
         )
         log = Log(self.store, machine, self.generator)
         self.drivers[machine.name] = Driver(
-            SimpleNamespace(name=machine.name, cluster=cluster), log
+            SimpleNamespace(name=machine.name, cluster=cluster, cell=0), log
         )
         worker = Worker(self, machine)
         self.workers[worker.info.name] = worker

@@ -24,14 +24,12 @@ from lomara.core.boxes.site_rules import get_site_rules
 from lomara.core.cluster.access_record import ACCESS_RECORD_FILE_NAME
 from lomara.core.commands import RecordAudit, SetSiteRules, SetWallTime
 from lomara.core.state import AuditEntry, ClusterState
-from lomara.deployment.backup import SNAPSHOT_BLOB_ID, restore_backup
+from lomara.deployment.backup import restore_backup
+from lomara.deployment.backup_snapshots import write_snapshots
 from lomara.deployment.initialize import create_cluster, plan_nodes
 from lomara.deployment.staged_data import install_staged_data
 from lomara.leadership.controller import Controller
-from lomara.protocol.tensors import compute_digest
-from lomara.protocol.values import Blob
 from lomara.runtime.toml import save_toml
-from lomara.storage.blob_store import BlobStore
 
 
 class Deployment:
@@ -134,8 +132,7 @@ class Deployment:
         entry = AuditEntry(wall_time, "operator", "create_snapshot", change.target, change.detail)
         await self.execute(RecordAudit(entry))
         snapshot, path = self.controller.save(), self.root / f"backup{next(self._numbers)}"
-        blob = Blob(SNAPSHOT_BLOB_ID, compute_digest(snapshot), len(snapshot), [])
-        BlobStore(path).write(blob, memoryview(snapshot))
+        write_snapshots(path, [snapshot])
         return path
 
     def copy_records(self, names):

@@ -19,6 +19,7 @@ from lomara.agent.gateways import KnownGateways
 from lomara.agent.pacing import Link, Pacer
 from lomara.protocol.api import ErrorResponse
 from lomara.protocol.box import CONTROL_PATH
+from lomara.protocol.cells import ROOT_CELL
 from lomara.protocol.clock import ClusterClock
 from lomara.protocol.duplicates import STANDBY_HEADER
 from lomara.protocol.errors import RETRYABLE_CODES, LomaraError
@@ -106,6 +107,9 @@ class Connector:
         self.gateways = KnownGateways()
         self.gateway_authority = ""  # PEM. It comes with the first list of gateways.
         self.control_addresses: list[str] = []
+        # Only a simulated fleet has boxes in several cells.
+        self.site_cells: dict[str, int] = {}
+        self.cell_addresses: dict[int, list[str]] = {}
         self.coordinators = tuple(coordinators)  # Replaced when the cluster's nodes change.
         self._insecure = insecure
         self._proxy_setting = proxy
@@ -172,6 +176,12 @@ class Connector:
                 raise
         return ControlConnection(address, stream, received_bytes, self._heartbeat_timers)
 
+    def list_control_addresses(self, site: str) -> list[str]:
+        """Return those of the workers that may serve the site."""
+        if not self.cell_addresses:
+            return self.control_addresses
+        return self.cell_addresses.get(self.site_cells.get(site, ROOT_CELL), [])
+
     async def refresh_control_addresses(self) -> None:
         """Ask a coordinator for the live workers. Concurrent callers share one request."""
         request_time = time.monotonic()
@@ -183,6 +193,8 @@ class Connector:
             finally:
                 self._next_refresh_time = time.monotonic() + _MIN_REFRESH_INTERVAL_SECONDS
             self.control_addresses = endpoints.control_addresses or self.control_addresses
+            self.site_cells = endpoints.site_cells
+            self.cell_addresses |= endpoints.cell_addresses
             for site, gateways in endpoints.gateways.items():
                 self.gateways.update(site, gateways)
             if endpoints.gateway_authority and not self.gateway_authority:
@@ -190,12 +202,13 @@ class Connector:
                 self.ssl_context = self._ssl_context
 
     async def send_request(
-        self, route: Route[_Response], body: msgspec.Struct | None = None
+        self, route: Route[_Response], body: msgspec.Struct | None = None, **parameters: str
     ) -> _Response:
         data = None if body is None else msgspec.json.encode(body)
         timeout = aiohttp.ClientTimeout(_REQUEST_TIMEOUT_SECONDS)
         decoder = msgspec.json.Decoder(route.response)
-        return await self._try_coordinators(route.method, route.path, data, timeout, decoder.decode)
+        path = route.format_path(**parameters)
+        return await self._try_coordinators(route.method, path, data, timeout, decoder.decode)
 
     async def download(self, path: str, downlink: Link, clock: ClusterClock) -> bytes:
         """Only a stall times out, because a slow link may need minutes."""

@@ -72,7 +72,7 @@ class WorkerSelector:
     async def _list_candidates(self, failed_address: str, failure_count: int) -> list[str]:
         """Return the workers to pop: the site's gateways, the others, then failed_address."""
         connector = self._connector
-        if not connector.control_addresses:
+        if not connector.list_control_addresses(self._site):
             await connector.refresh_control_addresses()
         elif failure_count:
             with contextlib.suppress(LomaraError):  # The known workers may still be alive.
@@ -81,9 +81,8 @@ class WorkerSelector:
         gateways = connector.gateways.get(self._site).control_addresses
         if not connector.gateway_authority:
             gateways = ()
-        addresses = list(
-            filter(self._is_address_allowed, (*connector.control_addresses, *gateways))
-        )
+        workers = connector.list_control_addresses(self._site)
+        addresses = list(filter(self._is_address_allowed, (*workers, *gateways)))
         if not addresses:
             kind = "gateway of the site" if self._context.requires_gateway else "aggregator worker"
             raise LomaraError("unavailable", f"no live {kind} is known")

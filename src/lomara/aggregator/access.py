@@ -5,6 +5,7 @@ import time
 from collections.abc import Callable
 from typing import NamedTuple
 
+from lomara.protocol.cells import ROOT_CELL
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.link import Directory
 from lomara.security.identity import (
@@ -36,13 +37,15 @@ class AccessPolicy:
         self._site = site
         self._check_node = check_node
         self._gateway_only_sites: set[str] = set()
+        self._cell = ROOT_CELL
+        self._site_cells: dict[str, int] = {}
         self._revoked_serials: set[str] = set()
         self._revoked_boxes: set[str] = set()
         self._revoked_sites: set[str] = set()
         self._revoked_users: set[str] = set()
 
     def update_revocations(self, directory: Directory) -> bool:
-        """Return whether the directory revokes anything new."""
+        """Return whether the directory revokes anything new, or moves a site."""
         serials, boxes = set(directory.revoked_serials), set(directory.revoked_boxes)
         sites, users = set(directory.revoked_sites), set(directory.revoked_users)
         gateway_only_sites = {
@@ -54,7 +57,9 @@ class AccessPolicy:
             and boxes <= self._revoked_boxes
             and sites <= self._revoked_sites
             and users <= self._revoked_users
+            and self._site_cells == directory.site_cells
         )
+        self._cell, self._site_cells = directory.cell, directory.site_cells
         self._revoked_users, self._gateway_only_sites = users, gateway_only_sites
         self._revoked_serials, self._revoked_boxes, self._revoked_sites = serials, boxes, sites
         return not is_known
@@ -112,3 +117,8 @@ class AccessPolicy:
             raise LomaraError("forbidden", f"this gateway serves {self._site}, not {site}")
         if site in self._revoked_sites:
             raise LomaraError("forbidden", f"site {site} is revoked")
+        # A ticket is valid in every cell, but only the site's own knows the answer to its lease.
+        if (cell := self._site_cells.get(site, ROOT_CELL)) != self._cell:
+            raise LomaraError(
+                "unavailable", f"site {site} is in cell {cell}; ask a coordinator for its workers"
+            )

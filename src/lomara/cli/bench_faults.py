@@ -4,6 +4,7 @@ from typing import Annotated
 
 import typer
 
+from lomara.cli.options import CellsOption
 from lomara.cli.reporting import (
     FleetScaleOption,
     GatewaysOption,
@@ -29,6 +30,7 @@ def run_fault_campaign(
     ] = None,
     coordinators: Annotated[int, typer.Option(min=3, max=7)] = 3,
     aggregators: Annotated[int | None, typer.Option(min=3, help="Default: as many.")] = None,
+    cells: CellsOption = 1,
     gateways: GatewaysOption = False,
     fleet_scale: FleetScaleOption = 1.0,
     size_scale: SizeScaleOption = 1.0,
@@ -65,6 +67,7 @@ def run_fault_campaign(
     options = BenchOptions(
         coordinator_count=coordinators,
         aggregator_count=aggregators,
+        cell_count=cells,
         directory=directory,
         drive_faults=campaign.run,
         partitionable=campaign.has_partitions,

@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from lomara.cli.fleet import DrainOption
-from lomara.cli.options import ProfileOption
+from lomara.cli.options import CellsOption, ProfileOption
 from lomara.cli.reporting import (
     FleetScaleOption,
     GatewaysOption,
@@ -42,6 +42,7 @@ def run_bench_workload(
     aggregators: Annotated[
         int | None, typer.Option(min=1, help="Aggregator nodes. Default: the coordinators.")
     ] = None,
+    cells: CellsOption = 1,
     workers: Annotated[
         int | None,
         typer.Option(min=1, help="Processes per aggregator and gateway. Default: by fleet size."),
@@ -79,6 +80,7 @@ def run_bench_workload(
     options = BenchOptions(
         coordinator_count=coordinators,
         aggregator_count=aggregators,
+        cell_count=cells,
         worker_count=workers,
         shard_count=shards,
         reserved_core_count=reserved_cores,

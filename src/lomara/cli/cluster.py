@@ -34,7 +34,7 @@ TimeoutOption = Annotated[
 ]
 
 
-def _run_operation(
+def run_operation(
     directory: Path, operation: Callable[["ClusterOperator"], Awaitable[Result]]
 ) -> Result:
     import asyncio
@@ -54,7 +54,7 @@ def _change_nodes(
 ) -> Result:
     from lomara.config import load_cluster_config
 
-    result = _run_operation(directory, operation)
+    result = run_operation(directory, operation)
     print_zone_warnings(load_cluster_config(directory))
     return result
 
@@ -68,7 +68,7 @@ def list_members(
     directory: ClusterDirectoryOption = DEFAULT_CLUSTER_DIRECTORY, as_json: JsonOption = False
 ) -> None:
     """Show each coordinator's etcd member. The exit status is 1 unless all are voters."""
-    statuses = _run_operation(directory, lambda operator: operator.get_member_statuses())
+    statuses = run_operation(directory, lambda operator: operator.get_member_statuses())
     if as_json:
         print_json(statuses)
     else:
@@ -203,7 +203,7 @@ def recover_quorum(
             "a forced recovery loses the writes that only unreachable coordinators hold. Make "
             "sure that those are stopped, then pass --accept-data-loss",
         )
-    lost_names = _run_operation(directory, lambda operator: operator.recover_quorum())
+    lost_names = run_operation(directory, lambda operator: operator.recover_quorum())
     print("The cluster has a quorum again.")
     for name in lost_names:
         print(f"Start {name} again, or run `lomara cluster replace {name}`.")

@@ -5,7 +5,7 @@ from typing import Annotated
 import typer
 
 from lomara.cli.fleet import FleetOption
-from lomara.cli.options import DEFAULT_CLUSTER_DIRECTORY, ClusterDirectoryOption
+from lomara.cli.options import DEFAULT_CLUSTER_DIRECTORY, CellsOption, ClusterDirectoryOption
 from lomara.cli.zones import ZonesOption, print_zone_warnings
 from lomara.protocol.addresses import LOOPBACK_HOST, is_loopback
 from lomara.protocol.errors import LomaraError
@@ -25,7 +25,8 @@ def initialize_cluster(
             help="Make the first hosts only coordinators, and the others only aggregators.",
         ),
     ] = False,
-    workers: Annotated[int, typer.Option(help="Worker processes per aggregator.")] = 1,
+    workers: Annotated[int, typer.Option(help="Worker processes per aggregator and cell.")] = 1,
+    cells: CellsOption = 1,
     host: Annotated[
         list[str] | None,
         typer.Option(help="A node's DNS name or IP address, once per node. Default: loopback."),
@@ -50,7 +51,14 @@ def initialize_cluster(
     check_aggregator_count(coordinators, aggregators)
     zones = zones or []
     nodes = plan_nodes(
-        coordinators, aggregators, workers, base_port, host or (), separate_coordinators, zones
+        coordinators,
+        aggregators,
+        workers,
+        base_port,
+        host or (),
+        separate_coordinators,
+        zones,
+        cells,
     )
     for node in nodes:
         if is_loopback(listen) and not is_loopback(node.host):
@@ -61,7 +69,13 @@ def initialize_cluster(
             )
     settings = NodeSettings(listen_host=listen, etcd_binary=etcd, shared_port=shared_port)
     cluster = create_cluster(
-        directory, nodes, zones=zones, time_scale=time_scale, with_fleet=fleet, settings=settings
+        directory,
+        nodes,
+        zones=zones,
+        cell_count=cells,
+        time_scale=time_scale,
+        with_fleet=fleet,
+        settings=settings,
     )
     config = cluster.load_config()
     for node in nodes:

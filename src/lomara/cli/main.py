@@ -20,6 +20,7 @@ from lomara.cli import (
     bench_ingest,
     bench_workload,
     bundle,
+    cells,
     certificate,
     cluster,
     dashboard,
@@ -78,6 +79,7 @@ app.add_typer(access.user_app, name="user")
 app.add_typer(access.revocation_app, name="revocation")
 app.add_typer(certificate.app, name="certificate")
 app.add_typer(cluster.app, name="cluster")
+app.add_typer(cells.app, name="cell")
 bench_app.command("ingest")(bench_ingest.run_ingest_benchmark)
 bench_app.command("grouping")(bench_grouping.run_grouping)
 bench_app.command("workload")(bench_workload.run_bench_workload)

@@ -8,6 +8,7 @@ import typer
 from lomara.cli.fleet import FleetOption
 from lomara.cli.options import DEFAULT_CLUSTER_DIRECTORY, ClusterDirectoryOption
 from lomara.cli.zones import ZonesOption, print_zone_warnings
+from lomara.protocol.cells import MAX_CELL_COUNT
 
 
 def run_node(
@@ -26,7 +27,10 @@ def start_cluster(
         int | None, typer.Option(min=1, max=100, help="Default: one per coordinator.")
     ] = None,
     workers: Annotated[
-        int | None, typer.Option(min=1, max=256, help="Per aggregator. Default: 1.")
+        int | None, typer.Option(min=1, max=256, help="Per aggregator and cell. Default: 1.")
+    ] = None,
+    cells: Annotated[
+        int | None, typer.Option(min=1, max=MAX_CELL_COUNT, help="Default: 1.")
     ] = None,
     time_scale: Annotated[
         float | None, typer.Option(help="Cluster seconds per real second. Default: 1.")
@@ -48,6 +52,7 @@ def start_cluster(
             ("--coordinators", coordinators, len(config.coordinators)),
             ("--aggregators", aggregators, len(config.aggregators)),
             ("--workers", workers, config.aggregators[0].worker_count),
+            ("--cells", cells, config.cell_count),
             ("--time-scale", time_scale, config.time_scale),
         ):
             if requested not in (None, actual):
@@ -65,6 +70,7 @@ def start_cluster(
             coordinators or 3,
             aggregators,
             workers or 1,
+            cell_count=cells or 1,
             zones=zones or (),
             time_scale=1.0 if time_scale is None else time_scale,
         )

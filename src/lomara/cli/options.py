@@ -7,6 +7,7 @@ import typer
 from typer.core import TyperGroup
 from typer.models import TyperPath
 
+from lomara.protocol.cells import MAX_CELL_COUNT
 from lomara.runtime.paths import expand_path
 
 DEFAULT_CLUSTER_DIRECTORY = Path(".lomara")
@@ -44,6 +45,9 @@ ProfileOption = Annotated[
         envvar="LOMARA_PROFILE",
         help="A client profile directory. Default: the operator of the local cluster.",
     ),
+]
+CellsOption = Annotated[
+    int, typer.Option(min=1, max=MAX_CELL_COUNT, help="Logs and leaders, which divide the sites.")
 ]
 JsonOption = Annotated[bool, typer.Option("--json", help="Print JSON.")]
 TaskArgument = Annotated[str, typer.Argument(help="The task's name.")]

@@ -2,6 +2,7 @@
 
 import typer
 
+from lomara.cli.cells import print_cell_table
 from lomara.cli.options import JsonOption, ProfileOption
 from lomara.cli.output import (
     create_client,
@@ -16,13 +17,13 @@ from lomara.protocol.api import ClusterStatus
 
 
 def show_status(profile: ProfileOption = None, as_json: JsonOption = False) -> None:
-    """Show the cluster's nodes and load. The exit status is 1 without a quorum."""
+    """Show the cluster's nodes and load. The exit status is 1 if a leader is missing."""
     status = create_client(profile).get_status()
     if as_json:
         print_json(status)
     else:
         _print_status(status)
-    if status.leader is None:
+    if not status.has_all_leaders:
         raise typer.Exit(1)
 
 
@@ -54,6 +55,9 @@ def _print_status(status: ClusterStatus) -> None:
             for node in status.nodes
         ],
     )
+    if status.cells:
+        print()
+        print_cell_table(status.cells)
     if status.zones:
         print()
         print_zone_table(status.zones)
@@ -85,8 +89,9 @@ def list_sites(profile: ProfileOption = None, as_json: JsonOption = False) -> No
     if as_json:
         print_json(sites)
         return
+    has_cells = any(site.cell for site in sites)
     print_table(
-        ("site", "boxes", "online", "slots", "busy", "updates"),
+        ("site", "boxes", "online", "slots", "busy", "updates", *["cell"] * has_cells),
         [
             (
                 site.name,
@@ -95,6 +100,7 @@ def list_sites(profile: ProfileOption = None, as_json: JsonOption = False) -> No
                 site.online_slot_count,
                 site.busy_slot_count,
                 site.update_count or sum(site.update_counts.values()),
+                *[site.cell] * has_cells,
             )
             for site in sites
         ],

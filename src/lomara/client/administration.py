@@ -3,7 +3,7 @@
 import os
 
 from lomara.client.session import Session
-from lomara.protocol import api, routes
+from lomara.protocol import api, cell_api, routes
 from lomara.protocol.errors import LomaraError
 from lomara.runtime.paths import expand_path
 from lomara.security.certificates import (
@@ -38,6 +38,13 @@ class Administration:
 
     def drain_node(self, node: str, draining: bool = True) -> None:
         self._session.call(routes.DRAIN_NODE, api.DrainRequest(draining), node=node)
+
+    def get_site_cell(self, site: str) -> cell_api.SiteCell:
+        return self._session.call(routes.GET_SITE_CELL, site=site)
+
+    def set_site_cell(self, site: str, cell: int) -> cell_api.SiteCell:
+        """A site that has boxes then moves, until get_site_cell has no target_cell."""
+        return self._session.call(routes.SET_SITE_CELL, cell_api.SiteCellRequest(cell), site=site)
 
     def create_site_token(self, site: str, valid_seconds: float = 86400) -> api.SiteTokenResponse:
         request = api.SiteTokenRequest(site, valid_seconds)

@@ -1,23 +1,26 @@
-"""The coordinator process: `python -m lomara.coordinator.server NODE_DIRECTORY`."""
+"""The coordinator process: `python -m lomara.coordinator.server NODE_DIRECTORY [--cell N]`."""
 
+import argparse
 import asyncio
 import contextlib
-import sys
 from functools import partial
 from pathlib import Path
 
 import ml_dtypes  # noqa: F401  # On demand, it would stall the leader long enough for a takeover.
 from aiohttp import web
 
-from lomara.config import COORDINATOR_PORT, NodeConfig, load_node_config
+from lomara.config import COORDINATOR_PORT, NodeConfig, get_process_name, load_node_config
 from lomara.consensus.checksum_migration import add_missing_checksums
 from lomara.consensus.endpoints import create_etcd_client
 from lomara.consensus.log import ReplicatedLog
 from lomara.coordinator.api.routes import add_routes
+from lomara.coordinator.cells.leaders import resign_when_cut_from_root
+from lomara.coordinator.cells.link import CELL_LINK_PATH, handle_cell_link, link_to_root
 from lomara.coordinator.links.handler import handle_link
 from lomara.coordinator.node_audit import collect_node_changes
 from lomara.coordinator.replication.copy_count import follow_copy_count
 from lomara.coordinator.replication.driver import Driver
+from lomara.protocol.cells import ROOT_CELL
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.link import LINK_PATH
 from lomara.runtime.concurrency import BackgroundTasks
@@ -40,17 +43,22 @@ async def migrate_stored_values(driver: Driver, config: NodeConfig) -> None:
                     return await add_missing_checksums(client)
 
 
-async def serve_coordinator(node_directory: Path) -> None:
-    config = load_node_config(node_directory)
+async def serve_coordinator(node_directory: Path, cell: int = ROOT_CELL) -> None:
+    config = load_node_config(node_directory, cell)
     log = ReplicatedLog(config)
     driver = Driver(config, log, on_state_discarded=reclaim_memory)
     app = web.Application()
     app.router.add_get(LINK_PATH, partial(handle_link, driver, config))
-    add_routes(app, driver, config)
     tasks = BackgroundTasks()
-    tasks.start(collect_node_changes(driver, config))
-    tasks.start(migrate_stored_values(driver, config))
     tasks.start(follow_copy_count(driver, config))
+    if cell == ROOT_CELL:
+        app.router.add_get(CELL_LINK_PATH, partial(handle_cell_link, driver, config))
+        tasks.start(collect_node_changes(driver, config))
+        tasks.start(migrate_stored_values(driver, config))
+    else:
+        tasks.start(link_to_root(driver, config))
+        tasks.start(resign_when_cut_from_root(driver, config))
+    add_routes(app, driver, config)
     try:
         async with serve_application(
             app,
@@ -68,5 +76,14 @@ async def serve_coordinator(node_directory: Path) -> None:
         await log.close()
 
 
+def main() -> None:
+    parser = argparse.ArgumentParser(description="Run one coordinator of a node.")
+    parser.add_argument("node_directory", type=Path)
+    parser.add_argument("--cell", type=int, default=ROOT_CELL)
+    arguments = parser.parse_args()
+    serve = partial(serve_coordinator, arguments.node_directory, arguments.cell)
+    run_process(get_process_name("coordinator", arguments.cell), serve)
+
+
 if __name__ == "__main__":
-    run_process("coordinator", partial(serve_coordinator, Path(sys.argv[1])))
+    main()

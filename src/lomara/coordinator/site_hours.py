@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from lomara.core.commands import Command, SetSiteRules, SetWallTime
 from lomara.core.state import ClusterState
+from lomara.protocol.cells import ROOT_CELL
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.site_api import AllowedHours
 
@@ -36,6 +37,8 @@ def list_clock_commands(state: ClusterState, wall_time: float) -> list[Command]:
     commands: list[Command] = []
     if abs(state.wall_time - wall_time) > MAX_CLOCK_ERROR_SECONDS:
         commands.append(SetWallTime(wall_time))
+    if state.cell != ROOT_CELL:  # The root decides the hours, and forwards each change.
+        return commands
     for site, rules in state.site_rules.items():
         try:
             is_outside = is_outside_hours(rules.hours, wall_time)

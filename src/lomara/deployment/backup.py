@@ -1,11 +1,12 @@
 """Backup and restore of a whole cluster.
 
-A backup is a directory with a snapshot of the replicated state and every blob that it references.
-The snapshot is written last, so a directory without one is an interrupted backup.
+A backup is a directory with a snapshot of each cell's state and every blob that those reference.
 """
 
 import contextlib
+import itertools
 import secrets
+from collections.abc import Iterator
 from concurrent.futures import FIRST_EXCEPTION, ThreadPoolExecutor, wait
 from pathlib import Path
 
@@ -17,19 +18,23 @@ from lomara.config import (
     BOOTSTRAP_FILE_NAME,
     CLUSTER_FILE_NAME,
     DATA_DIRECTORY_NAME,
+    ClusterConfig,
     NodeConfig,
+    get_cell_directory,
     load_node_config,
 )
 from lomara.consensus.history import ETCD_DIRECTORY_NAME, History, write_history
 from lomara.consensus.log import RECOVERY_EPOCH_INCREMENT, SEED_FILE_NAME, get_first_epoch
 from lomara.consensus.snapshots import Seed
 from lomara.core.state import ClusterState, StoredBlob
+from lomara.deployment.backup_snapshots import extract_snapshots, read_snapshots, write_snapshots
 from lomara.deployment.blob_owners import describe_blobs
 from lomara.deployment.initialize import ClusterDirectory
 from lomara.deployment.node import LOCK_FILE_NAME, find_node_pid
 from lomara.deployment.restored_access import RestoredAccess
-from lomara.leadership.formats import decode_snapshot, encode_snapshot, is_earlier_format
+from lomara.leadership.formats import decode_snapshot, encode_snapshot
 from lomara.protocol import routes
+from lomara.protocol.cells import ROOT_CELL
 from lomara.protocol.copies import CopyRule
 from lomara.protocol.errors import RETRYABLE_CODES, LomaraError
 from lomara.protocol.tensors import compute_digest
@@ -41,7 +46,6 @@ from lomara.security.credentials import Credentials
 from lomara.security.identity import OPERATOR, Identity
 from lomara.storage.blob_store import BLOB_DIRECTORY_NAME, BlobStore
 
-SNAPSHOT_BLOB_ID = "0-0"  # Stored as a blob, which gives it a checksum and a format version.
 DOWNLOAD_THREAD_COUNT = 4
 # With an unreadable blob each attempt lasts the client's retry_seconds, so these cover a reboot.
 MIN_FAILED_ATTEMPT_COUNT = 10
@@ -55,6 +59,12 @@ def describe_state(state: ClusterState) -> str:
     return f"{len(state.tasks)} tasks and {len(state.blobs)} blobs ({megabytes:.1f} MB)"
 
 
+def _combine_blobs(states: list[ClusterState]) -> ClusterState:
+    """Return the root's state with the blobs of all cells, for counts and messages."""
+    blobs = {blob.id: blob for state in states for blob in state.blobs.values()}
+    return msgspec.structs.replace(states[ROOT_CELL], blobs=blobs)
+
+
 def create_backup(client: Client, output_directory: Path) -> ClusterState:
     """Copy the state at one instant, and its blobs, while the cluster runs.
 
@@ -66,28 +76,23 @@ def create_backup(client: Client, output_directory: Path) -> ClusterState:
     route = routes.CREATE_SNAPSHOT
     failed_ids: set[str] = set()
     for attempt_count in range(1, MAX_ATTEMPT_COUNT + 1):
-        snapshot = client.session.send(
+        response = client.session.send(
             route.method, route.format_path(), lambda reply: reply.read(), is_transfer=True
         )
-        if is_earlier_format(snapshot):
-            # A converted state may reference fewer blobs than that release needs for a restore.
-            raise LomaraError(
-                "conflict",
-                "the cluster runs an earlier release; use that release's `lomara backup`",
-            )
-        state, _ = decode_snapshot(snapshot)
+        snapshots = extract_snapshots(response)
+        states = [decode_snapshot(snapshot)[0] for snapshot in snapshots]
         # Until a snapshot arrives, output_directory stays empty, so the command can be repeated.
         if attempt_count == 1:
             blob_store = _create_blob_store(output_directory)
-        errors = _download_blobs(client, state, blob_store)
+        errors = _download_blobs(client, states, blob_store)
         # A leader postpones deletions during a backup, but its successor does not know of it.
         # So a blob is unreadable only if a later snapshot also references it.
         is_unreadable = attempt_count >= MIN_FAILED_ATTEMPT_COUNT and failed_ids.issuperset(errors)
         if not errors or is_unreadable:
             break
         failed_ids.update(errors)
-    blob = Blob(SNAPSHOT_BLOB_ID, compute_digest(snapshot), len(snapshot), [])
-    BlobStore(output_directory).write(blob, memoryview(snapshot))
+    write_snapshots(output_directory, snapshots)
+    state = _combine_blobs(states)
     if errors:
         raise LomaraError(
             "unavailable",
@@ -112,13 +117,15 @@ def _create_blob_store(output_directory: Path) -> BlobStore:
     return BlobStore(directory)
 
 
-def _download_blobs(client: Client, state: ClusterState, blob_store: BlobStore) -> dict[str, str]:
+def _download_blobs(
+    client: Client, states: list[ClusterState], blob_store: BlobStore
+) -> dict[str, str]:
     """Return the error of each blob that failed. Raises if the whole cluster is unavailable."""
     present_ids = set(blob_store.list_ids())
-    blob_store.delete(present_ids - state.blobs.keys())
+    blob_store.delete(present_ids - _combine_blobs(states).blobs.keys())
     errors: dict[str, str] = {}
 
-    def try_download(blob: StoredBlob) -> None:
+    def try_download(state: ClusterState, blob: StoredBlob) -> None:
         try:
             # One timeout covers a node's restart. One for each lost blob could take days.
             _download_blob(client, state, blob_store, blob, should_retry=not errors)
@@ -129,16 +136,22 @@ def _download_blobs(client: Client, state: ClusterState, blob_store: BlobStore) 
             errors[blob.id] = error.message
 
     # The newest blobs are unpublished sums, which are deleted first.
-    missing = [blob for blob in reversed(state.blobs.values()) if blob.id not in present_ids]
+    missing = [
+        (state, [blob for blob in reversed(state.blobs.values()) if blob.id not in present_ids])
+        for state in reversed(states)
+    ]
     executor = ThreadPoolExecutor(DOWNLOAD_THREAD_COUNT)
     try:
-        pending = {executor.submit(try_download, blob) for blob in missing}
+        pending = {
+            executor.submit(try_download, state, x) for state, blobs in missing for x in blobs
+        }
         while pending:
             finished, pending = wait(pending, HOLD_RENEWAL_SECONDS, FIRST_EXCEPTION)
             for download in finished:
                 download.result()
-            if pending:
-                _renew_hold(client, state, min(missing, key=lambda blob: blob.size))
+            for state, blobs in missing:
+                if pending and blobs:
+                    _renew_hold(client, state, min(blobs, key=lambda blob: blob.size))
     finally:
         executor.shutdown(cancel_futures=True)
     return errors
@@ -153,7 +166,8 @@ def _renew_hold(client: Client, state: ClusterState, blob: StoredBlob) -> None:
 
 def _format_blob_path(state: ClusterState, blob: StoredBlob) -> str:
     path = routes.DOWNLOAD_BLOB.format_path(blob=blob.id)
-    return f"{path}?digest={blob.digest}&size={blob.size}&snapshot_time={int(state.time)}"
+    query = f"digest={blob.digest}&size={blob.size}&snapshot_time={int(state.time)}"
+    return f"{path}?{query}&cell={state.cell}"
 
 
 def _download_blob(
@@ -183,20 +197,24 @@ def restore_backup(
     accept_missing_blobs: bool = False,
 ) -> ClusterState:
     """Fill the data directories of a stopped cluster, whose nodes may differ from the old ones."""
-    if not (backup_directory / SNAPSHOT_BLOB_ID).exists():
-        raise LomaraError("not_found", f"{backup_directory} is not a complete backup")
-    state, saved_scheduler = decode_snapshot(
-        bytes(BlobStore(backup_directory, durable=False).read(SNAPSHOT_BLOB_ID))
-    )
+    snapshots = read_snapshots(backup_directory)
+    states = [state for state, _ in snapshots]
+    state, combined = states[ROOT_CELL], _combine_blobs(states)
     source = BlobStore(backup_directory / BLOB_DIRECTORY_NAME, durable=False)
-    missing_ids = {blob_id for blob_id in state.blobs if not source.get_path(blob_id).exists()}
+    missing_ids = {blob_id for blob_id in combined.blobs if not source.get_path(blob_id).exists()}
     if missing_ids and not accept_missing_blobs:
         raise LomaraError(
             "not_found",
-            f"{backup_directory} lacks {describe_blobs(state, missing_ids)}. Use another backup, "
-            "or pass --accept-missing-blobs to restore everything else",
+            f"{backup_directory} lacks {describe_blobs(combined, missing_ids)}. Use another "
+            "backup, or pass --accept-missing-blobs to restore everything else",
         )
     cluster = cluster_directory.load_config()
+    if cluster.cell_count < len(states):
+        raise LomaraError(
+            "conflict",
+            f"the backup has {len(states)} cells, but {cluster_directory.path} has only "
+            f"{cluster.cell_count}; create the cluster with `lomara init --cells {len(states)}`",
+        )
     data_directories = {}
     for node in cluster.nodes:
         node_directory = cluster_directory.get_node_directory(node.name)
@@ -211,10 +229,59 @@ def restore_backup(
     for node in cluster.coordinators:
         (data_directories[node.name] / BOOTSTRAP_FILE_NAME).unlink(missing_ok=True)
 
-    targets = {
-        node.name: BlobStore(data_directories[node.name] / BLOB_DIRECTORY_NAME)
-        for node in cluster.aggregators
-    }
+    stores = [
+        {
+            node.name: BlobStore(
+                get_cell_directory(data_directories[node.name], cell) / BLOB_DIRECTORY_NAME
+            )
+            for node in cluster.aggregators
+        }
+        for cell in range(len(states))
+    ]
+    for cell_state, targets in zip(states, stores, strict=True):
+        errors = _restore_blobs(cell_state, source, targets, cluster, missing_ids)
+        for blob_id, message in errors:
+            if not accept_missing_blobs:
+                for blob_store in (x for cell_stores in stores for x in cell_stores.values()):
+                    blob_store.delete(combined.blobs)  # The next restore needs empty directories.
+                raise LomaraError(
+                    "corrupt",
+                    f"in {backup_directory}, {message}: {describe_blobs(combined, [blob_id])}. Use "
+                    "another backup, or pass --accept-missing-blobs to restore every intact blob",
+                )
+        cell_state.time_scale = cluster.time_scale
+        cell_state.draining_nodes = []
+        cell_state.zones = cluster.node_zones
+        cell_state.recovered_positions = None  # The backup's positions may be another cluster's.
+
+    # A disk from before the restore then counts as an empty one.
+    highest_number = access.max_epoch // RECOVERY_EPOCH_INCREMENT
+    history = History(cluster_directory.allocate_history_number(highest_number))
+    # The skipped epochs make the first leader end the old cluster's sessions and leases.
+    epoch = get_first_epoch(history.id, max(access.max_epoch, *(x.epoch for x in states)))
+    root_snapshot, *cell_snapshots = itertools.starmap(encode_snapshot, snapshots)
+    seed = msgspec.msgpack.encode(Seed(1, epoch, root_snapshot, cell_snapshots))
+    for node in cluster.coordinators:
+        write_history(data_directories[node.name] / ETCD_DIRECTORY_NAME, history)
+        write_file_atomically(data_directories[node.name] / SEED_FILE_NAME, seed)
+    for data_directory in data_directories.values():
+        for directory in (data_directory, data_directory.parent):  # Either may be copied.
+            save_toml(directory / CLUSTER_FILE_NAME, cluster)
+    _replace_revoked_operator(state, cluster_directory, access)
+    access.save_restore(epoch)
+    for node in cluster.coordinators:
+        write_file_atomically(data_directories[node.name] / BOOTSTRAP_FILE_NAME, b"")
+    return _combine_blobs(states)
+
+
+def _restore_blobs(
+    state: ClusterState,
+    source: BlobStore,
+    targets: dict[str, BlobStore],
+    cluster: ClusterConfig,
+    missing_ids: set[str],
+) -> Iterator[tuple[str, str]]:
+    """Copy one cell's blobs to its stores, by node name. Yield each corrupt one's ID and error."""
     rule = CopyRule(cluster.copy_count, cluster.node_zones)
     # Consecutive names are in different zones, so rotating them fills the nodes evenly.
     names = CopyRule(len(targets), rule.zones).choose_nodes(list(targets))
@@ -228,41 +295,12 @@ def restore_backup(
             # A file that cannot be read, as without permission, may be intact.
             if error.code != "corrupt" or isinstance(error.__cause__, OSError):
                 raise
-            if accept_missing_blobs:
-                continue
-            for blob_store in targets.values():
-                blob_store.delete(state.blobs)  # The next restore needs empty directories.
-            raise LomaraError(
-                "corrupt",
-                f"in {backup_directory}, {error.message}: {describe_blobs(state, [blob.id])}. Use "
-                "another backup, or pass --accept-missing-blobs to restore every intact blob",
-            ) from error
+            yield blob.id, error.message
+            continue
         offset = blob_index % len(names)
         for name in rule.choose_nodes(names[offset:] + names[:offset]):
             targets[name].write(Blob(blob.id, blob.digest, blob.size, []), data)
             blob.copies[name] = state.time
-    state.time_scale = cluster.time_scale
-    state.draining_nodes = []
-    state.zones = cluster.node_zones
-    state.recovered_positions = None  # The backup's positions may be another cluster's.
-
-    # A disk from before the restore then counts as an empty one.
-    highest_number = access.max_epoch // RECOVERY_EPOCH_INCREMENT
-    history = History(cluster_directory.allocate_history_number(highest_number))
-    # The skipped epochs make the first leader end the old cluster's sessions and leases.
-    epoch = get_first_epoch(history.id, access.max_epoch)
-    seed = msgspec.msgpack.encode(Seed(1, epoch, encode_snapshot(state, saved_scheduler)))
-    for node in cluster.coordinators:
-        write_history(data_directories[node.name] / ETCD_DIRECTORY_NAME, history)
-        write_file_atomically(data_directories[node.name] / SEED_FILE_NAME, seed)
-    for data_directory in data_directories.values():
-        for directory in (data_directory, data_directory.parent):  # Either may be copied.
-            save_toml(directory / CLUSTER_FILE_NAME, cluster)
-    _replace_revoked_operator(state, cluster_directory, access)
-    access.save_restore(epoch)
-    for node in cluster.coordinators:
-        write_file_atomically(data_directories[node.name] / BOOTSTRAP_FILE_NAME, b"")
-    return state
 
 
 def _replace_revoked_operator(

@@ -213,6 +213,8 @@ def _describe_unready_nodes(
 ) -> str:
     if status.leader is None:
         return "; ".join(status.advice) or "no leader"
+    if unlinked_cells := [cell.number for cell in status.cells if not cell.is_linked]:
+        return f"waiting for the cells {unlinked_cells}"
     ready_worker_counts = {
         node.name: node.worker_count
         for node in status.nodes

@@ -100,7 +100,7 @@ def drain_node(
             last_copy_count += former_copy_count
         if status.leader and any(not node.draining for node in nodes):
             raise LomaraError("conflict", f"the drain of {name} was undone before it ended")
-        if pending_count or status.leader is None:
+        if pending_count or not status.has_all_leaders:
             if elapsed_seconds > timeout:
                 problems = [f"{x.name}: {x.problem}." for x in status.nodes if x.problem]
                 raise LomaraError(
@@ -191,7 +191,7 @@ class ClusterOperator:
             )
         if base_port is None and is_loopback(host or node.host):
             with contextlib.closing(PortAllocator()) as ports:
-                base_port = ports.allocate_range(node.port_count)
+                base_port = ports.allocate_range(node.port_count * cluster.cell_count)
         node = _change_node(node, host, base_port or DEFAULT_BASE_PORT)
         return await self._admit_node(membership, node, listen_host, zone)
 
@@ -229,6 +229,30 @@ class ClusterOperator:
             return cluster
         cluster = _raise_version(msgspec.structs.replace(cluster, zones=zones or msgspec.UNSET))
         await self._commit_change(membership, cluster, "relabel_nodes")
+        await self._wait_for_audit()
+        return cluster
+
+    async def raise_cell_count(self, cell_count: int) -> ClusterConfig:
+        """Every node then starts the servers of the new cells, on the ports after its own."""
+        membership = await self._read_membership()
+        cluster = membership.cluster
+        if cell_count < cluster.cell_count:
+            raise LomaraError(
+                "conflict", f"the cluster has {cluster.cell_count} cells, and none can be removed"
+            )
+        if cell_count == cluster.cell_count:
+            self._save_cluster(cluster)
+            return cluster
+        for first, second in itertools.combinations(cluster.nodes, 2):
+            if _have_common_port(first, second, cell_count):
+                raise LomaraError(
+                    "conflict",
+                    f"with {cell_count} cells, {first.name} would share ports with {second.name}; "
+                    "first move one with `lomara cluster replace NODE --base-port PORT`",
+                )
+        table = msgspec.to_builtins(_raise_version(cluster)) | {"cells": cell_count}
+        cluster = convert_table(table, ClusterConfig, "the new node list")
+        await self._commit_change(membership, cluster, "add_cells")
         await self._wait_for_audit()
         return cluster
 
@@ -334,7 +358,7 @@ class ClusterOperator:
             actor=AUDIT_ACTOR,
             action=action,
             target=node.name if node else "cluster",
-            detail=_describe_change(cluster, node),
+            detail=_describe_change(cluster, action, node),
             request_id=secrets.token_hex(16),
         )
         self._audit_key = AUDIT_PREFIX + entry.request_id.encode()
@@ -390,7 +414,9 @@ class ClusterOperator:
         settings = self._choose_settings(node, membership.cluster, listen_host)
         nodes = {other.name: other for other in membership.cluster.nodes} | {node.name: node}
         for other in nodes.values():
-            if other.name != node.name and _have_common_port(node, other):
+            if other.name != node.name and _have_common_port(
+                node, other, membership.cluster.cell_count
+            ):
                 raise LomaraError("conflict", f"{node.name} would share ports with {other.name}")
         cluster = _change_nodes(membership.cluster, list(nodes.values()), labels)
         if any(old.name == node.name and old.host != node.host for old in membership.cluster.nodes):
@@ -525,17 +551,19 @@ def _change_node(
     return create_node_spec(table)
 
 
-def _have_common_port(first: NodeSpec, second: NodeSpec) -> bool:
+def _have_common_port(first: NodeSpec, second: NodeSpec, cell_count: int) -> bool:
     return (
         first.host == second.host
-        and first.base_port < second.base_port + second.port_count
-        and second.base_port < first.base_port + first.port_count
+        and first.base_port < second.base_port + second.port_count * cell_count
+        and second.base_port < first.base_port + first.port_count * cell_count
     )
 
 
-def _describe_change(cluster: ClusterConfig, node: NodeSpec | None) -> str:
-    """Return the audit entry's detail for a change of `node`, or else of the zones."""
+def _describe_change(cluster: ClusterConfig, action: str, node: NodeSpec | None) -> str:
+    """Return the audit entry's detail for a change of the cells, of `node`, or of the zones."""
     zones = cluster.node_zones
+    if action == "add_cells":
+        return f"cell_count={cluster.cell_count}"
     if node is None:
         return " ".join(f"{name}={zone}" for name, zone in zones.items())
     detail = (

@@ -8,8 +8,9 @@ from collections.abc import Awaitable, Callable, Sequence
 from typing import TypeVar
 
 from lomara.aggregator.tickets import Ticket
+from lomara.protocol.cells import ROOT_CELL
 from lomara.protocol.errors import RETRYABLE_CODES, LomaraError
-from lomara.protocol.gateways import get_worker_protocol_name
+from lomara.protocol.gateways import get_cell_protocol_name, get_worker_protocol_name
 from lomara.protocol.link import Directory, SumStored, WorkerInfo
 from lomara.protocol.placement import HANDSHAKE_BYTES, rank_workers
 from lomara.protocol.tensors import create_hasher
@@ -61,7 +62,9 @@ class CentralClient:
         create_ssl_context: Callable[[], ssl.SSLContext],
         proxy: str | None,
         get_directory: Callable[[], Directory],
+        cell: int = ROOT_CELL,
     ) -> None:
+        self._cell = cell
         self._create_ssl_context = create_ssl_context
         self._proxy = proxy
         self._get_directory = get_directory
@@ -162,7 +165,9 @@ class CentralClient:
         worker_index = int(worker.name.rpartition("/")[2])
         if worker_index not in self._pools:
             context = self._create_ssl_context()
-            context.set_alpn_protocols([get_worker_protocol_name(worker_index)])
+            context.set_alpn_protocols(
+                [get_cell_protocol_name(self._cell), get_worker_protocol_name(worker_index)]
+            )
             self._pools[worker_index] = ConnectionPool(
                 context,
                 timeout_seconds=TIMEOUT_SECONDS,

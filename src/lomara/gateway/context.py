@@ -17,7 +17,7 @@ from lomara.protocol import link
 from lomara.protocol.box import Evaluation, Resolve
 from lomara.protocol.clock import ClusterClock
 from lomara.protocol.gateway_api import GatewaySettings
-from lomara.protocol.gateways import get_gateway_node_name
+from lomara.protocol.gateways import get_cell_protocol_name, get_gateway_node_name
 from lomara.protocol.values import Blob
 from lomara.security.profile import load_profile
 from lomara.storage.memory_cache import MemoryCache
@@ -42,11 +42,14 @@ class GatewayContext(IngestContext):
         node = get_gateway_node_name(identity.scope, identity.name)
         self.worker_name = f"{node}/{index}"
         self.ssl_context = credentials.create_client_context()
+        self.cell, self.link_addresses = settings.cell, settings.link_addresses
+        link_context = credentials.create_client_context()
+        link_context.set_alpn_protocols([get_cell_protocol_name(self.cell), "http/1.1"])
         link_settings = LinkSettings(
             node,
             ClusterClock(settings.time_scale),
-            self.ssl_context,
-            lambda: load_profile(credentials.directory).coordinators,
+            link_context,
+            lambda: self.link_addresses or load_profile(credentials.directory).coordinators,
             policy.proxy,
         )
         access = AccessPolicy(insecure=False, site=identity.scope)
@@ -56,7 +59,7 @@ class GatewayContext(IngestContext):
         self.buffers.idle_seconds += self.cluster_clock.to_real_seconds(2 * policy.hold_seconds)
         self.site = identity.scope
         self.central = CentralClient(
-            credentials.create_client_context, policy.proxy, lambda: self.directory
+            credentials.create_client_context, policy.proxy, lambda: self.directory, self.cell
         )
         self.memory_cache = MemoryCache(self.get_memory_share(CACHE_MEMORY_SHARE), self.buffers)
         self.models = ModelCache(

@@ -1,14 +1,18 @@
 """What a gateway's worker does while it reaches only a part of the cluster."""
 
 import asyncio
+import contextlib
 import logging
-from collections.abc import Callable
+import signal
+from collections.abc import AsyncGenerator, Callable
 
 from lomara.agent.connector import Connector
 from lomara.agent.site.identity import update_coordinators
 from lomara.gateway.context import GatewayContext
+from lomara.protocol.errors import LomaraError
+from lomara.protocol.routes import GET_ENDPOINTS
 from lomara.security.credentials import Credentials
-from lomara.security.profile import load_profile
+from lomara.security.profile import Profile, load_profile
 
 logger = logging.getLogger(__name__)
 
@@ -44,8 +48,9 @@ async def watch_workers(
             link.suspend()
 
 
-async def watch_coordinators(context: GatewayContext, credentials: Credentials) -> None:
-    """Refresh the saved coordinators while there is no link: the leader may be a new one."""
+async def _connect_while_unlinked(
+    context: GatewayContext, credentials: Credentials
+) -> AsyncGenerator[tuple[Profile, Connector], None]:
     while True:
         await asyncio.sleep(CHECK_SECONDS)
         if context.link.is_open or context.link.is_suspended:
@@ -53,4 +58,24 @@ async def watch_coordinators(context: GatewayContext, credentials: Credentials) 
         profile, ssl_context = load_profile(credentials.directory), context.ssl_context
         proxy = context.policy.proxy
         async with Connector(profile.coordinators, ssl_context, proxy=proxy) as connector:
+            yield profile, connector
+
+
+async def watch_coordinators(context: GatewayContext, credentials: Credentials) -> None:
+    """Refresh the saved coordinators while there is no link: the leader may be a new one."""
+    async with contextlib.aclosing(_connect_while_unlinked(context, credentials)) as attempts:
+        async for profile, connector in attempts:
             await update_coordinators(profile, connector)
+
+
+async def watch_cell(context: GatewayContext, credentials: Credentials) -> None:
+    """Follow the coordinators of the site's cell. A worker restarts when its site has moved."""
+    async with contextlib.aclosing(_connect_while_unlinked(context, credentials)) as attempts:
+        async for _, connector in attempts:
+            with contextlib.suppress(LomaraError):
+                endpoints = await connector.send_request(GET_ENDPOINTS)
+                if endpoints.cell != context.cell:
+                    logger.warning("restarting, because the site is in cell %d", endpoints.cell)
+                    signal.raise_signal(signal.SIGTERM)
+                    return
+                context.link_addresses = endpoints.link_addresses

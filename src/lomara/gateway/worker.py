@@ -14,7 +14,7 @@ from lomara.aggregator.ingest import IngestWorker, ListenSettings
 from lomara.gateway.context import UPLOAD_MEMORY_SHARE, GatewayContext
 from lomara.gateway.evaluations import MeanReporter
 from lomara.gateway.policy import GatewayDirectory, GatewayPolicy
-from lomara.gateway.reachability import watch_coordinators, watch_workers
+from lomara.gateway.reachability import watch_cell, watch_coordinators, watch_workers
 from lomara.gateway.sums import GatewaySumWriter
 from lomara.gateway.update_store import HeldUpdates
 from lomara.protocol import link, routes
@@ -101,6 +101,7 @@ class GatewayWorker(IngestWorker[GatewayContext, GatewaySumWriter]):
         await self._restore_updates()
         context.tasks.start(self._sync_held_updates())
         context.tasks.start(watch_workers(context, self._find_write_error))
+        context.tasks.start(watch_cell(context, self._credentials))
         if self._index == 0:  # The workers share the saved profile.
             context.tasks.start(watch_coordinators(context, self._credentials))
 

@@ -113,6 +113,7 @@ def restrict_directory(state: ClusterState, directory: link.Directory, site: str
         directory,
         workers=[replace(info, peer_address="") for info in directory.workers],
         zones={},
+        site_cells={site: state.get_site_cell(site)},
         gateways=gateways,
         other_gateway_count=len(directory.gateways) - len(gateways),
         gateway_sites={site: directory.gateway_sites.get(site, 1)},

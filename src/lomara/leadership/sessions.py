@@ -108,4 +108,6 @@ def create_directory(
             if worker.info.site
         ),
         gateway_sites=state.gateway_sites.copy(),
+        cell=state.cell,
+        site_cells=state.site_cells,
     )

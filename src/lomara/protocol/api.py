@@ -8,6 +8,7 @@ from typing import Annotated, Any, Literal
 from msgspec import Meta, Struct
 
 from lomara.protocol.box import SiteGateways
+from lomara.protocol.cell_api import CellNumber, CellStatus
 from lomara.protocol.errors import ErrorCode
 from lomara.protocol.limits import LimitKey
 from lomara.protocol.tasks import TaskSpec, TaskStatus
@@ -86,6 +87,12 @@ class Endpoints(Struct):
     coordinator_addresses: tuple[str, ...] = ()  # For boxes and gateways, with shared ports.
     gateways: dict[str, SiteGateways] = {}  # By site: those that the caller may use.
     gateway_authority: str = ""  # The CA of gateways' certificates, in PEM.
+    # For a gateway: its site's cell and, unless that is the root, where it links to that cell.
+    cell: int = 0
+    link_addresses: tuple[str, ...] = ()
+    # With several cells, for a caller of no site: control_addresses by cell, and a fleet's map.
+    cell_addresses: dict[int, list[str]] = {}
+    site_cells: dict[str, int] = {}
 
 
 class WorkerStatus(Struct):
@@ -102,6 +109,7 @@ class WorkerStatus(Struct):
     aggregation_count: int | None = None  # Rounds at once.
     load: float = 0.0  # The fraction of its lease and byte credits that running leases consume.
     queue_seconds: float = 0.0  # Real seconds for which new transfers and sums wait.
+    cell: int = 0
 
 
 class NodeStatus(Struct):
@@ -160,6 +168,12 @@ class ClusterStatus(Struct):
     unavailable_blob_count: int = 0  # The under-replicated blobs without a copy on a live node.
     unspread_blob_count: int = 0  # With copy_count copies, but in fewer zones than they could be.
     zones: list[ZoneStatus] = []
+    cells: list[CellStatus] = []  # Empty with one cell. `leader` and `epoch` are the root's.
+
+    @property
+    def has_all_leaders(self) -> bool:
+        """Whether the counts are current and complete."""
+        return self.leader is not None and all(cell.leader for cell in self.cells)
 
 
 class SiteStatus(Struct):
@@ -172,6 +186,7 @@ class SiteStatus(Struct):
     is_paused: bool = False
     is_outside_hours: bool = False
     update_count: int | None = None  # In all. An update of merged tasks counts once.
+    cell: int = 0
 
 
 class SiteList(Struct):
@@ -569,6 +584,7 @@ class BlobQuery(Request, omit_defaults=True):  # An earlier leader refuses snaps
     digest: Digest
     size: NonNegativeInt
     snapshot_time: NonNegativeInt = 0  # The snapshot's cluster time, rounded down.
+    cell: CellNumber = 0  # Of the snapshot.
 
 
 class AuditQuery(Request):

@@ -9,6 +9,8 @@ class GatewaySettings(Struct):
     time_scale: float
     ticket_key: bytes  # It verifies the tickets of the gateway's site. No node accepts it.
     client_authority: str  # The CA of boxes' certificates, in PEM.
+    cell: int = 0
+    link_addresses: tuple[str, ...] = ()  # As in Endpoints.
 
 
 class GatewayStatus(Struct):

@@ -302,6 +302,8 @@ class Directory(Tagged):
     has_alternative_node: bool = False  # Some node is excluded, and another can take its updates.
     overdue_sum_sizes: tuple[int, ...] = ()  # In bytes. Overdue on each of those other nodes.
     zones: dict[str, str] = field(default_factory=dict)  # By node name.
+    cell: int = 0  # It serves only the sites that site_cells gives it. An unlisted one has 0.
+    site_cells: dict[str, int] = field(default_factory=dict)
 
 
 class LeaseTerms(Record):

@@ -1,17 +1,20 @@
-"""A link's first frame: [version, LinkHello]. Only programs of one LINK_VERSION are linked.
+"""A link's first frame: [version, hello]. Only programs of one LINK_VERSION are linked.
 
 Every worker needs a link, so this also decides which workers exchange blobs, sums and tickets.
 """
 
+from typing import TypeVar
+
 import msgspec
 
 from lomara.protocol.errors import LomaraError
-from lomara.protocol.link import LinkHello
 
 # It rises with each released change that nodes or gateways of the previous version cannot follow.
 LINK_VERSION = 4
 # In the leader's answer to a request without an upgrade. A leader without LINK_VERSION omits it.
 LINK_VERSION_HEADER = "Lomara-Link-Version"
+
+_Hello = TypeVar("_Hello")
 
 
 class LinkVersionError(LomaraError):
@@ -24,15 +27,16 @@ class LinkVersionError(LomaraError):
         self.is_peer_outdated = is_peer_outdated
 
 
-def encode_hello(hello: LinkHello) -> bytes:
+def encode_hello(hello: msgspec.Struct) -> bytes:
     return msgspec.msgpack.encode((LINK_VERSION, hello))
 
 
-def decode_hello(data: bytes, peer: str, leader: str) -> LinkHello:
+def decode_hello(data: bytes, hello_type: type[_Hello], peer: str, leader: str) -> _Hello:
     """`peer` and `leader` name the link's two ends in a LinkVersionError."""
     match msgspec.msgpack.decode(data):
         case [int(version), _] if version == LINK_VERSION:
-            return msgspec.msgpack.decode(data, type=tuple[int, LinkHello])[1]
+            _, hello = msgspec.msgpack.decode(data, type=tuple[int, msgspec.Raw])
+            return msgspec.msgpack.decode(hello, type=hello_type)
         case [int(version), *_]:
             raise LinkVersionError(peer, leader, is_peer_outdated=version < LINK_VERSION)
         case _:  # The releases without LINK_VERSION send a bare LinkHello.

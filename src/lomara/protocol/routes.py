@@ -4,7 +4,7 @@ from dataclasses import dataclass
 from typing import Generic, Literal, TypeVar
 from urllib.parse import quote
 
-from lomara.protocol import api, gateway_api, recovery_api, site_api, usage_api
+from lomara.protocol import api, cell_api, gateway_api, recovery_api, site_api, usage_api
 from lomara.protocol.tasks import TaskSpec
 
 ResponseT_co = TypeVar("ResponseT_co", covariant=True)
@@ -171,6 +171,13 @@ LIST_SITE_BOXES = Route(
 LIST_SITE_TASKS = Route(
     "list_site_tasks", "GET", "/v1/sites/{site}/tasks", SITE_ADMINS, site_api.SiteTaskList,
     "List every spec that has run at a site, deleted tasks' too, and those that ask for its data.")
+GET_SITE_CELL = Route(
+    "get_site_cell", "GET", "/v1/sites/{site}/cell", SITE_ADMINS | MONITORS, cell_api.SiteCell,
+    "Get the cell that owns a site, and the one to which it is moving.")
+SET_SITE_CELL = Route(
+    "set_site_cell", "PUT", "/v1/sites/{site}/cell", OPERATORS | {"fleet"}, cell_api.SiteCell,
+    "Assign a site to a cell, or begin to move it there. A fleet may name no cell.",
+    cell_api.SiteCellRequest)
 PAUSE_SITE = Route(
     "pause_site", "POST", "/v1/sites/{site}/pause", SITE_ADMINS, api.Empty,
     "Revoke a site's leases, and grant it no others.")

@@ -37,6 +37,7 @@ class Envelope(msgspec.Struct, frozen=True):
     body: bytes = b"null"  # JSON, already validated.
     request_id: str | None = None  # Equal in every attempt of one request.
     start_time: TimeBounds | None = None  # The cluster time at which an action's request began.
+    cell_answers: tuple[bytes, ...] = ()  # JSON, of the other cells that the operation concerns.
 
 
 @dataclass(frozen=True)
@@ -60,6 +61,10 @@ class Call:
 
     def decode_body(self, body_type: type[_Body]) -> _Body:
         return msgspec.json.decode(self.envelope.body, type=body_type)
+
+    def decode_cell_answers(self, answer_type: type[_Body]) -> list[_Body]:
+        """The other cells gave them before this call, so none is ahead of the root's state."""
+        return [msgspec.json.decode(x, type=answer_type) for x in self.envelope.cell_answers]
 
     def check_tenant(self, tenant: str) -> None:
         if not can_access_tenant(self.identity, tenant):

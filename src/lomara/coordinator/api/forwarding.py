@@ -7,6 +7,7 @@ import math
 import time
 from collections.abc import Iterable
 from datetime import UTC, datetime
+from functools import cache
 
 import aiohttp
 import msgspec
@@ -26,6 +27,8 @@ from lomara.coordinator.api.idempotency import (
     find_earlier_response,
     list_refusal_commands,
 )
+from lomara.coordinator.cells.client import CellClient
+from lomara.coordinator.cells.gathering import CELL_QUERY_NAMES, select_cells, wait_for_cells
 from lomara.coordinator.replication.driver import Driver
 from lomara.core.commands import RecordAudit
 from lomara.core.state import AuditEntry
@@ -66,8 +69,13 @@ class LeaderForwarder:
     ) -> None:
         self._driver = driver
         self._node = node
+        self._get_cell_config = cache(node.select_cell)
         self.access_recorder = AccessRecorder(
             driver, node, self.post_to_coordinator, lambda: find_added_coordinator(node)
+        )
+        self.cells = CellClient(
+            node,
+            lambda name, path, body, cell: self.post_to_coordinator(name, path, body, cell=cell),
         )
         self._queries = {query.__name__: query for query in queries}
         self._actions = {action.__name__: action for action in actions}
@@ -123,7 +131,7 @@ class LeaderForwarder:
                     start_time = await self.convert_arrival_time(arrival_time)
                     envelope = replace(envelope, start_time=start_time)
                 while True:
-                    response = await self._attempt_call(self.get_leader(), envelope)
+                    response = await self._attempt_call(envelope)
                     if response is not None:
                         return response
                     await asyncio.sleep(POLL_INTERVAL_SECONDS)
@@ -134,8 +142,25 @@ class LeaderForwarder:
                 f"{LEADER_TIMEOUT_SECONDS:g} s; an action may still take effect",
             ) from None
 
-    async def _attempt_call(self, leader: str, envelope: Envelope) -> bytes | None:
-        """Return None if `leader` is unreachable or loses its leadership."""
+    def list_active_cells(self) -> list[int]:
+        """Return the other cells, without those that this replica knows to have had no site."""
+        if self._driver.is_leader or self._driver.is_current_follower:
+            return list(self._driver.controller.state.active_cells)
+        return list(self.cells.list_cells())
+
+    async def _add_cell_answers(self, envelope: Envelope) -> Envelope:
+        if (query_name := CELL_QUERY_NAMES.get(envelope.operation)) is None:
+            return envelope
+        cells = select_cells(self._driver.controller.state, envelope, self.list_active_cells())
+        body = msgspec.msgpack.encode(replace(envelope, operation=query_name))
+        answers = await self.cells.post_to_cells(cells, FORWARDING_PATH, body)
+        return replace(envelope, cell_answers=tuple(answers))
+
+    async def _attempt_call(self, envelope: Envelope) -> bytes | None:
+        """Return None if the leader is unreachable or deposed, or a cell's answer is outdated."""
+        leader = self.get_leader()
+        if self.cells.list_cells():
+            envelope = await self._add_cell_answers(envelope)
         try:
             if leader == self._node.name:
                 return await self.run_operation(envelope)
@@ -143,7 +168,7 @@ class LeaderForwarder:
         except (aiohttp.ClientError, OSError):
             return None
         except LomaraError as error:
-            if error.code == "no_quorum":
+            if error.code == "no_quorum" or (error.code == "stale" and envelope.cell_answers):
                 return None
             raise
 
@@ -161,11 +186,21 @@ class LeaderForwarder:
             attempt.cancel()
 
     async def post_to_coordinator(
-        self, name: str, path: str, body: bytes, read_timeout: float = SILENCE_TIMEOUT_SECONDS
+        self,
+        name: str,
+        path: str,
+        body: bytes,
+        read_timeout: float = SILENCE_TIMEOUT_SECONDS,
+        *,
+        cell: int | None = None,
     ) -> bytes:
-        """Make one attempt. Raise aiohttp.ClientError or OSError if no answer arrives."""
+        """Make one attempt. Raise aiohttp.ClientError or OSError if no answer arrives.
+
+        `cell` is by default this coordinator's.
+        """
+        node = self._node if cell is None else self._get_cell_config(cell)
         try:
-            address = self._node.get_address(self._node.cluster.get_node(name), COORDINATOR_PORT)
+            address = node.get_address(node.cluster.get_node(name), COORDINATOR_PORT)
         except LomaraError as error:
             raise ConnectionError(error.message) from error  # The membership is being refreshed.
         url = f"https://{address}{path}"
@@ -192,7 +227,9 @@ class LeaderForwarder:
             return msgspec.json.encode(LeaderClock(term.get_cluster_time(), term.start_time))
         await term.wait_for_capacity()
         if action := self._actions.get(envelope.operation):
-            return await self._answer_action(action, envelope)
+            response = await self._answer_action(action, envelope)
+            await wait_for_cells(self._driver, envelope.operation)
+            return response
         if query := self._queries.get(envelope.operation):
             # Encoding at once keeps later, uncommitted changes out of the response.
             return await self._driver.read(

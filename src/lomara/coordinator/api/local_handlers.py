@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import time
 from collections.abc import Collection
-from typing import Literal
+from typing import Literal, TypeVar
 
 import aiohttp
 import msgspec
@@ -14,13 +14,23 @@ from lomara.config import SUPERVISOR_PORT, UNSAVED_CLUSTER_PROBLEM, NodeConfig
 from lomara.consensus.peers import SupervisorClient, read_advice
 from lomara.coordinator.api.access import can_access_site, can_access_tenant, check_revocation
 from lomara.coordinator.api.arrivals import ARRIVAL_TIME_KEY
-from lomara.coordinator.api.calls import Envelope, TimeBounds, list_accessible_tasks
-from lomara.coordinator.api.forwarding import POLL_INTERVAL_SECONDS, LeaderForwarder
+from lomara.coordinator.api.calls import Envelope, Query, TimeBounds, list_accessible_tasks
+from lomara.coordinator.api.forwarding import (
+    FORWARDING_PATH,
+    POLL_INTERVAL_SECONDS,
+    LeaderForwarder,
+)
 from lomara.coordinator.api.operations import cluster as cluster_operations
 from lomara.coordinator.api.operations import tasks as task_operations
-from lomara.coordinator.api.operations.gateways import list_shared_addresses
 from lomara.coordinator.api.requests import decode_query
-from lomara.coordinator.dashboard.fleet import FleetCounter, list_sites
+from lomara.coordinator.cells.endpoints import CellWorkers, EndpointDirectory, list_cell_workers
+from lomara.coordinator.cells.status import add_cell_statuses
+from lomara.coordinator.dashboard.fleet import (
+    FleetCounter,
+    FleetSummary,
+    list_sites,
+    summarize_fleet,
+)
 from lomara.coordinator.dashboard.recent_shares import ShareRecorder, ShareSample
 from lomara.coordinator.dashboard.tenants import list_tenants
 from lomara.coordinator.replication.driver import Driver
@@ -29,15 +39,14 @@ from lomara.coordinator.zones import assess_zones
 from lomara.core.state import FORMAT_VERSION
 from lomara.protocol import api
 from lomara.protocol.clock import ClusterClock
-from lomara.protocol.enrolment import select_coordinators
 from lomara.protocol.errors import RETRYABLE_CODES, LomaraError
-from lomara.protocol.gateways import group_gateways
 from lomara.protocol.usage_api import TenantList
 from lomara.security.expiry import NODE_REMEDY, describe_expiry, read_expiry_time
 from lomara.security.identity import Identity
 
 PROBE_PATH = "/v1/internal/probe"
 SAMPLES_PATH = "/v1/internal/samples"
+FLEET_PATH = "/v1/internal/fleet"
 # Real seconds.
 PROBE_TIMEOUT_SECONDS = 0.7
 STATUS_TIMEOUT_SECONDS = 2.0  # After this, the status comes from the local replica.
@@ -45,6 +54,8 @@ MIN_SAMPLE_INTERVAL_SECONDS = 0.5
 DOWNLOAD_CONFIRMATION_SECONDS = 8.0  # For which a download in progress waits for a leader.
 
 SAMPLE_INTERVAL_SECONDS = 10.0  # Cluster seconds.
+
+Answer = TypeVar("Answer")
 
 
 class Probe(msgspec.Struct):
@@ -65,6 +76,7 @@ class LocalHandlers:
         self._node = node
         self._forwarder = forwarder
         self._certificate_expiry_time = read_expiry_time(node.credentials.certificate_path)
+        self._endpoints = EndpointDirectory(node, forwarder.cells, forwarder.get_leader)
         self._fleet = FleetCounter()
         self._shares = ShareRecorder()
         self._supervisors = SupervisorClient(
@@ -145,51 +157,42 @@ class LocalHandlers:
         return api.Health(self._node.name, self._driver.leader, start.latest)
 
     async def get_endpoints(self, request: web.Request, identity: Identity | None) -> api.Endpoints:
-        self._forwarder.get_leader()  # Without a quorum, the box must ask another coordinator.
-        state = self._driver.controller.state
-        addresses = [
-            info.control_address
-            for info in state.list_node_workers()
-            if info.node not in state.draining_nodes
-        ]
-        if not addresses:
-            raise LomaraError("unavailable", "no aggregator worker is live")
         assert identity is not None
-        cluster = self._node.cluster
-        coordinators = cluster.coordinator_addresses
-        if identity.role in ("box", "gateway"):
-            shared_addresses = list_shared_addresses(state, self._node)
-            coordinators = select_coordinators(identity.role, coordinators, shared_addresses)
-        sites = {
-            site: size
-            for site, size in state.gateway_sites.items()
-            if identity.role == "fleet" or (identity.role, identity.scope) == ("box", site)
-        }
-        gateways = group_gateways((x.info.control_address for x in state.workers.values()), sites)
-        authority = self._node.credentials.client_authority_path.read_text() if gateways else ""
-        return api.Endpoints(addresses, coordinators, gateways, authority)
+        return await self._endpoints.get_endpoints(self._driver.controller.state, identity)
+
+    async def list_workers(self, request: web.Request, identity: Identity | None) -> CellWorkers:
+        self._forwarder.get_leader()  # Without a quorum, this replica may be outdated.
+        return list_cell_workers(self._driver.controller.state)
+
+    async def summarize_fleet(self, request: web.Request, _: Identity | None) -> FleetSummary:
+        """The body is the identity of the root's caller."""
+        self._forwarder.get_leader()
+        return await self._summarize_fleet(msgspec.json.decode(await request.read(), type=Identity))
+
+    async def _summarize_fleet(self, identity: Identity) -> FleetSummary:
+        state = self._driver.controller.state
+        return summarize_fleet(state, await self._fleet.get_totals(state), identity)
+
+    async def _summarize_cells(self, identity: Identity) -> list[FleetSummary]:
+        cells, body = self._forwarder.list_active_cells(), msgspec.json.encode(identity)
+        answers = await self._forwarder.cells.post_to_cells(cells, FLEET_PATH, body)
+        others = (msgspec.json.decode(answer, type=FleetSummary) for answer in answers)
+        return [await self._summarize_fleet(identity), *others]
 
     async def list_sites(self, request: web.Request, identity: Identity | None) -> api.SiteList:
         assert identity is not None
         await self._confirm_access(identity)
-        state = self._driver.controller.state
-        records = (
-            record
-            for task_records in state.task_records.values()
-            for record in task_records
-            if can_access_tenant(identity, record.spec.tenant)
-        )
-        totals = await self._fleet.get_totals(state)
-        sites = list_sites(state, totals, records, is_one_tenant=identity.role == "member")
+        sites = list_sites(self._driver.controller.state, await self._summarize_cells(identity))
         return api.SiteList([site for site in sites if can_access_site(identity, site.name)])
 
     async def list_tenants(self, request: web.Request, identity: Identity | None) -> TenantList:
+        assert identity is not None
         envelope = Envelope(task_operations.list_tasks.__name__, identity)
         listing = msgspec.json.decode(
             await self._forwarder.call_leader(envelope), type=api.TaskList
         )
-        state = self._driver.controller.state
-        return list_tenants(state, listing, await self._fleet.get_totals(state))
+        cells = await self._summarize_cells(identity)
+        return list_tenants(self._driver.controller.state, listing, cells)
 
     async def get_share_history(
         self, request: web.Request, identity: Identity | None
@@ -211,11 +214,14 @@ class LocalHandlers:
         self, request: web.Request, identity: Identity | None
     ) -> api.ClusterStatus:
         names = [node.name for node in self._node.cluster.coordinators]
-        status, probes, voters = await asyncio.gather(
+        status, cell_statuses, probes, voters = await asyncio.gather(
             self._summarize_cluster(identity),
+            self.list_cell_statuses(),
             asyncio.gather(*map(self._probe_coordinator, names)),
             self.find_voters(),
         )
+        if self._forwarder.cells.list_cells():
+            add_cell_statuses(status, cell_statuses, self._node.cluster)
         status.zones = assess_zones(status.zones, self._node.cluster, voters)
         assert identity is not None
         status.node = self._node.name
@@ -242,6 +248,16 @@ class LocalHandlers:
             unreachable = [name for name in names if probe_by_name[name] is None]
             status.advice.insert(0, _describe_missing_quorum(self._node.name, names, unreachable))
         return status
+
+    async def list_cell_statuses(self) -> list[api.ClusterStatus]:
+        """Return those of the other cells whose leaders answer."""
+        return await self.query_live_cells(cluster_operations.get_status, api.ClusterStatus)
+
+    async def query_live_cells(self, query: Query, answer_type: type[Answer]) -> list[Answer]:
+        body = msgspec.msgpack.encode(Envelope(query.__name__, identity=None))
+        cells = self._forwarder.cells
+        answers = await cells.post_to_live_cells(FORWARDING_PATH, body, STATUS_TIMEOUT_SECONDS)
+        return [msgspec.json.decode(answer, type=answer_type) for answer in answers]
 
     async def _confirm_access(self, identity: Identity | None) -> None:
         operation = cluster_operations.confirm_access.__name__
@@ -282,6 +298,9 @@ class LocalHandlers:
     async def list_unlinked_sites(self) -> set[str]:
         probes = await self._collect_probes()
         return {site for probe in probes.values() for site in probe.unlinked_sites}
+
+    async def list_followers(self) -> set[str]:
+        return {name for name, x in (await self._collect_probes()).items() if x.role == "follower"}
 
     async def probe_format_versions(self) -> dict[str, int]:
         return {name: x.format_version for name, x in (await self._collect_probes()).items()}

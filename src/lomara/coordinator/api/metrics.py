@@ -10,6 +10,8 @@ from prometheus_client.registry import Collector
 from lomara.config import NodeConfig
 from lomara.consensus.peers import read_advice
 from lomara.coordinator.api.operations.cluster import summarize_cluster
+from lomara.coordinator.cells.status import add_cell_statuses
+from lomara.coordinator.cells.task_counts import TaskLoads, get_total_load
 from lomara.coordinator.replication.driver import Driver
 from lomara.coordinator.zones import assess_zones
 from lomara.leadership.controller import Controller
@@ -37,7 +39,10 @@ class ApiMetrics(Collector):
         self._node = node
         self._expiry_time = read_expiry_time(node.credentials.certificate_path)
         self._authority_expiry_time = read_expiry_time(node.credentials.authority_path)
-        self.voters: set[str] = set()  # Set before each collection, which cannot await them.
+        # These are set before each collection, which cannot await them.
+        self.voters: set[str] = set()
+        self.cell_statuses: list[api.ClusterStatus] = []
+        self.cell_loads: list[TaskLoads] = []
         self.registry = CollectorRegistry()
         self.registry.register(self)
         ProcessCollector(registry=self.registry)
@@ -88,19 +93,40 @@ class ApiMetrics(Collector):
         )
         # A replica without a quorum would contradict the others with stale values.
         if driver.leader is not None:
-            status = summarize_cluster(driver.controller, self._node, is_leader=driver.is_leader)
-            yield from _collect_cluster_metrics(status)
-            yield from _collect_node_metrics(status, self._node)
-            yield from _collect_task_metrics(driver.controller, is_leader=driver.is_leader)
-            if driver.is_leader:
-                yield from _collect_credit_metrics(status)
-                zones = assess_zones(status.zones, self._node.cluster, self.voters)
-                yield _create_gauges(
-                    "zone_can_be_lost",
-                    "1 if the cluster would continue without this zone, and lose nothing.",
-                    "zone",
-                    {zone.name: zone.can_be_lost for zone in zones},
-                )
+            yield from self._collect_state_metrics()
+
+    def _collect_state_metrics(self) -> Iterator[Metric]:
+        driver, cluster = self._driver, self._node.cluster
+        status = summarize_cluster(driver.controller, self._node, is_leader=driver.is_leader)
+        if cluster.cell_count > 1:
+            add_cell_statuses(status, self.cell_statuses, cluster)
+            yield from _collect_cell_metrics(status)
+            if min(len(self.cell_statuses), len(self.cell_loads)) < cluster.cell_count - 1:
+                return  # A counter without one cell's part would seem to have been reset.
+        yield from _collect_cluster_metrics(status)
+        yield from _collect_node_metrics(status, self._node)
+        yield from _collect_task_metrics(
+            driver.controller, self.cell_loads, is_leader=driver.is_leader
+        )
+        if driver.is_leader:
+            yield from _collect_credit_metrics(status)
+            yield _create_gauges(
+                "zone_can_be_lost",
+                "1 if the cluster would continue without this zone, and lose nothing.",
+                "zone",
+                {x.name: x.can_be_lost for x in assess_zones(status.zones, cluster, self.voters)},
+            )
+
+
+def _collect_cell_metrics(status: api.ClusterStatus) -> Iterator[Metric]:
+    for name, description, attribute in (
+        ("cell_is_linked", "1 if the cell has a leader with a link to the root's.", "is_linked"),
+        ("cell_epoch", "Increases at each change of the cell's leader.", "epoch"),
+        ("cell_online_boxes", "Connected boxes.", "online_box_count"),
+        ("cell_running_leases", "Running leases.", "lease_count"),
+    ):
+        values = {str(cell.number): getattr(cell, attribute) for cell in status.cells}
+        yield _create_gauges(name, description, "cell", values)
 
 
 def _collect_cluster_metrics(status: api.ClusterStatus) -> Iterator[Metric]:
@@ -117,15 +143,13 @@ def _collect_cluster_metrics(status: api.ClusterStatus) -> Iterator[Metric]:
 
 
 def _collect_node_metrics(status: api.ClusterStatus, config: NodeConfig) -> Iterator[Metric]:
-    nodes, workers = status.nodes, status.workers
+    nodes, workers, cluster = status.nodes, status.workers, config.cluster
+    worker_counts = {x.name: len(x.worker_indexes) * cluster.cell_count for x in cluster.nodes}
     yield _create_gauges(
         "node_missing_workers",
         "Configured aggregator workers that are not live.",
         "node",
-        {
-            node.name: len(config.cluster.get_node(node.name).worker_indexes) - node.worker_count
-            for node in nodes
-        },
+        {node.name: worker_counts[node.name] - node.worker_count for node in nodes},
     )
     yield _create_gauges(
         "aggregator_certificate_expiry_timestamp_seconds",
@@ -175,7 +199,9 @@ _TASK_GAUGES = {
 }
 
 
-def _collect_task_metrics(controller: Controller, *, is_leader: bool) -> Iterator[Metric]:
+def _collect_task_metrics(
+    controller: Controller, cell_loads: list[TaskLoads], *, is_leader: bool
+) -> Iterator[Metric]:
     labels = ["task", "tenant"]
     gauges = {
         name: GaugeMetricFamily(f"lomara_task_{name}", description, labels=labels)
@@ -186,7 +212,8 @@ def _collect_task_metrics(controller: Controller, *, is_leader: bool) -> Iterato
         "lomara_task_errors", "Failed leases and rejected updates.", labels=[*labels, "type"]
     )
     for name, task in controller.state.tasks.items():
-        latest, share = task.versions[-1], controller.explain_share(name)
+        load = get_total_load(controller, task, cell_loads)
+        latest, share = task.versions[-1], load.share
         label_values = [name, task.spec.tenant]
         values = {
             "running": task.status == "running",
@@ -202,7 +229,7 @@ def _collect_task_metrics(controller: Controller, *, is_leader: bool) -> Iterato
         for gauge_name, value in values.items():
             if value is not None:
                 gauges[gauge_name].add_metric(label_values, value)
-        updates.add_metric(label_values, task.acknowledged_count)
-        for error_type, count in task.error_counts.items():
+        updates.add_metric(label_values, load.acknowledged_count)
+        for error_type, count in load.error_counts.items():
             errors.add_metric([*label_values, error_type], count)
     yield from (*gauges.values(), updates, errors)

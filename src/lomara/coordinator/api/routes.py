@@ -15,11 +15,18 @@ from lomara.coordinator.api.access import RateLimiter, authorize_request, check_
 from lomara.coordinator.api.arrivals import ARRIVAL_TIME_KEY, ArrivalClock
 from lomara.coordinator.api.calls import Envelope
 from lomara.coordinator.api.forwarding import FORWARDING_PATH, LeaderForwarder
-from lomara.coordinator.api.local_handlers import PROBE_PATH, SAMPLES_PATH, LocalHandlers, Probe
+from lomara.coordinator.api.local_handlers import (
+    FLEET_PATH,
+    PROBE_PATH,
+    SAMPLES_PATH,
+    LocalHandlers,
+    Probe,
+)
 from lomara.coordinator.api.metrics import ApiMetrics
 from lomara.coordinator.api.openapi import create_openapi_document
 from lomara.coordinator.api.operations import blobs as blob_operations
 from lomara.coordinator.api.operations import bundles as bundle_operations
+from lomara.coordinator.api.operations import cells as cell_operations
 from lomara.coordinator.api.operations import cluster as cluster_operations
 from lomara.coordinator.api.operations import credentials as credential_operations
 from lomara.coordinator.api.operations import gateways as gateway_operations
@@ -31,6 +38,10 @@ from lomara.coordinator.api.operations import versions as version_operations
 from lomara.coordinator.api.operations.backup import REPLICA_PATH, SnapshotExporter
 from lomara.coordinator.api.requests import create_envelope
 from lomara.coordinator.api.transfers import BlobTransfers
+from lomara.coordinator.cells.endpoints import WORKERS_PATH
+from lomara.coordinator.cells.gathering import CELL_QUERIES
+from lomara.coordinator.cells.leaders import hand_over_to_preferred_leader
+from lomara.coordinator.cells.task_counts import TaskLoads, list_cell_loads
 from lomara.coordinator.dashboard.assets import (
     DASHBOARD_PATH,
     SECURITY_HEADERS,
@@ -40,8 +51,10 @@ from lomara.coordinator.replication.driver import Driver
 from lomara.coordinator.replication.isolation import resign_when_cut_from_site, resign_when_isolated
 from lomara.coordinator.responses import create_error_response
 from lomara.protocol import api, routes
+from lomara.protocol.cells import ROOT_CELL
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.routes import Route
+from lomara.runtime.concurrency import BackgroundTasks
 from lomara.security.identity import Identity, get_peer_expiry_time
 
 Result = web.StreamResponse | msgspec.Struct | bytes
@@ -50,6 +63,7 @@ Handler = Callable[[web.Request, Identity | None], Awaitable[Result]]
 _QUERIES = (
     *blob_operations.QUERIES,
     *bundle_operations.QUERIES,
+    *cell_operations.QUERIES,
     *cluster_operations.QUERIES,
     *credential_operations.QUERIES,
     *gateway_operations.QUERIES,
@@ -62,6 +76,7 @@ _QUERIES = (
 _ACTIONS = (
     *blob_operations.ACTIONS,
     *bundle_operations.ACTIONS,
+    *cell_operations.ACTIONS,
     *cluster_operations.ACTIONS,
     *credential_operations.ACTIONS,
     *recovery_operations.ACTIONS,
@@ -77,6 +92,8 @@ _PROBE = Route("probe", "POST", PROBE_PATH, _NODES, Probe, "Get this coordinator
 _SAVE_REPLICA = Route("save_replica", "POST", REPLICA_PATH, _NODES, bytes, "Encode the state.")
 _SAVE_ACCESS = Route("save_access", "POST", ACCESS_RECORD_PATH, _NODES, bytes, "Save the rules.")
 _COPY_SAMPLES = Route("copy_samples", "POST", SAMPLES_PATH, _NODES, bytes, "Get recent shares.")
+_LIST_WORKERS = Route("list_workers", "POST", WORKERS_PATH, _NODES, dict, "List a cell's workers.")
+_GET_FLEET = Route("get_fleet", "POST", FLEET_PATH, _NODES, dict, "Count a cell's boxes.")
 _GET_ROOT = Route("get_root", "GET", "/", routes.USERS, str, "Redirect to the dashboard.")
 _GET_ASSET = Route(
     "get_asset", "GET", DASHBOARD_PATH + "{name:[^/]*}", routes.USERS, str, "Get a dashboard file."
@@ -94,12 +111,20 @@ SERVED_ROUTES: tuple[Route[object], ...] = (
     _GET_ROOT,
     _GET_ASSET,
 )
+# Users reach the other cells only through a coordinator of the root.
+CELL_ROUTES: tuple[Route[object], ...] = (
+    routes.GET_HEALTH,
+    _FORWARD,
+    _PROBE,
+    _LIST_WORKERS,
+    _GET_FLEET,
+)
 
 
 def add_routes(app: web.Application, driver: Driver, node_config: NodeConfig) -> None:
     """Call this in a running event loop, after adding every other route to `app`."""
     server = _ApiServer(driver, node_config)
-    for route in SERVED_ROUTES:
+    for route in SERVED_ROUTES if node_config.cell == ROOT_CELL else CELL_ROUTES:
         endpoint = server.create_endpoint(route)
         for method in _HEALTH_CHECK_METHODS if route in _HEALTH_CHECKS else [route.method]:
             app.router.add_route(method, route.path, endpoint)
@@ -125,7 +150,8 @@ class _ApiServer:
         self._limiter = RateLimiter()
         self._arrivals = ArrivalClock()
         self._metrics = ApiMetrics(driver, node)
-        self._forwarder = LeaderForwarder(driver, node, _QUERIES, _ACTIONS)
+        operations = (_QUERIES, _ACTIONS) if node.cell == ROOT_CELL else (CELL_QUERIES, ())
+        self._forwarder = LeaderForwarder(driver, node, *operations)
         self._local = local = LocalHandlers(driver, node, self._forwarder)
         self._transfers = transfers = BlobTransfers(self._forwarder, node, local.check_download)
         driver.upgrade.probe_format_versions = local.probe_format_versions
@@ -153,26 +179,23 @@ class _ApiServer:
             _SAVE_ACCESS: self._save_access_record,
             _PROBE: local.probe_self,
             _COPY_SAMPLES: local.encode_samples,
+            _LIST_WORKERS: local.list_workers,
+            _GET_FLEET: local.summarize_fleet,
             _GET_ROOT: self._redirect_to_dashboard,
             _GET_ASSET: self._get_asset,
         }
 
     async def run_background_tasks(self, _: web.Application) -> AsyncIterator[None]:
-        recording = asyncio.create_task(self._local.record_shares())
-        ticking = asyncio.create_task(self._arrivals.run())
-        saving = asyncio.create_task(self._forwarder.access_recorder.run())
-        watching = asyncio.create_task(
-            resign_when_isolated(self._driver, self._local.list_unlinked_nodes)
-        )
-        watching_sites = asyncio.create_task(
-            resign_when_cut_from_site(self._driver, self._local.list_unlinked_sites)
-        )
+        driver, local, tasks = self._driver, self._local, BackgroundTasks()
+        tasks.start(self._arrivals.run())
+        tasks.start(resign_when_isolated(driver, local.list_unlinked_nodes))
+        tasks.start(resign_when_cut_from_site(driver, local.list_unlinked_sites))
+        tasks.start(hand_over_to_preferred_leader(driver, self._node, local.list_followers))
+        if self._node.cell == ROOT_CELL:
+            tasks.start(local.record_shares())
+            tasks.start(self._forwarder.access_recorder.run())
         yield
-        watching_sites.cancel()
-        watching.cancel()
-        saving.cancel()
-        recording.cancel()
-        ticking.cancel()
+        await tasks.close()
         self._transfers.close()
         await self._local.close()
         await self._forwarder.close()
@@ -226,7 +249,8 @@ class _ApiServer:
     async def _run_forwarded_operation(
         self, request: web.Request, identity: Identity | None
     ) -> Result:
-        envelope = msgspec.msgpack.decode(await request.read(), type=Envelope)
+        # request.read() refuses over 1 MiB, which the cells' answers can exceed.
+        envelope = msgspec.msgpack.decode(await request.content.read(), type=Envelope)
         return await self._forwarder.run_operation(envelope)
 
     async def _save_access_record(self, request: web.Request, identity: Identity | None) -> Result:
@@ -236,7 +260,12 @@ class _ApiServer:
         return b""
 
     async def _get_metrics(self, request: web.Request, identity: Identity | None) -> Result:
-        self._metrics.voters = await self._local.find_voters()
+        local, metrics = self._local, self._metrics
+        metrics.voters, metrics.cell_statuses, metrics.cell_loads = await asyncio.gather(
+            local.find_voters(),
+            local.list_cell_statuses(),
+            local.query_live_cells(list_cell_loads, TaskLoads),
+        )
         return web.Response(
             body=prometheus_client.generate_latest(self._metrics.registry),
             headers={hdrs.CONTENT_TYPE: prometheus_client.CONTENT_TYPE_PLAIN_0_0_4},

@@ -21,7 +21,7 @@ from lomara.config import NodeConfig
 from lomara.coordinator.api.accountant import plan_budget
 from lomara.coordinator.api.arrivals import ARRIVAL_TIME_KEY
 from lomara.coordinator.api.calls import Envelope
-from lomara.coordinator.api.forwarding import LeaderForwarder
+from lomara.coordinator.api.forwarding import FORWARDING_PATH, LeaderForwarder
 from lomara.coordinator.api.operations import blobs as blob_operations
 from lomara.coordinator.api.operations.blobs import BlobLocation, StorageTargets
 from lomara.coordinator.api.requests import (
@@ -36,7 +36,7 @@ from lomara.core.commands import AddBundle, SubmitTask
 from lomara.protocol import api, bundles
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.link import WorkerInfo
-from lomara.protocol.routes import PUSH_BUNDLE, Route
+from lomara.protocol.routes import DOWNLOAD_BLOB, PUSH_BUNDLE, Route
 from lomara.protocol.spec_encoding import convert_to_table
 from lomara.protocol.tasks import TaskSpec
 from lomara.protocol.tensors import MAX_MODEL_BYTES, compute_digest, create_hasher, describe_model
@@ -234,8 +234,7 @@ class BlobTransfers:
         """Send the blob that the route's operation locates. A failure truncates the response."""
         envelope = await create_envelope(request, route, identity)
         with self._downloads.admit_transfer(identity):
-            encoded = await self._forwarder.call_leader(envelope)
-            location = msgspec.json.decode(encoded, type=BlobLocation)
+            location = msgspec.json.decode(await self._locate_blob(envelope), type=BlobLocation)
             response = web.StreamResponse(headers={api.DIGEST_HEADER: location.blob.digest})
             if location.version is not None:
                 response.headers[api.VERSION_HEADER] = str(location.version)
@@ -259,6 +258,15 @@ class BlobTransfers:
                 if request.transport:
                     request.transport.abort()
             return response
+
+    async def _locate_blob(self, envelope: Envelope) -> bytes:
+        """A backup's blob is located by its own cell, which thereby postpones its deletions."""
+        if envelope.operation == DOWNLOAD_BLOB.name:
+            cell = msgspec.json.decode(envelope.body, type=api.BlobQuery).cell
+            if cell in self._forwarder.cells.list_cells():
+                body = msgspec.msgpack.encode(envelope)
+                return await self._forwarder.cells.post_to_cell(cell, FORWARDING_PATH, body)
+        return await self._forwarder.call_leader(envelope)
 
     async def _read_blob(self, location: BlobLocation) -> AsyncGenerator[bytearray, None]:
         """Yield the blob from any of its copies, the last chunk only if the digest matches."""

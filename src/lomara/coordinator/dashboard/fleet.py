@@ -3,14 +3,16 @@
 import asyncio
 import time
 from collections import Counter, defaultdict
-from collections.abc import Iterable
+from itertools import chain
 
+from msgspec import Struct
 from msgspec.structs import replace
 
+from lomara.coordinator.api.access import can_access_tenant
 from lomara.core.boxes.site_rules import get_site_rules
-from lomara.core.site_state import TaskRecord
 from lomara.core.state import Box, ClusterState, TaskKey
 from lomara.protocol import api
+from lomara.security.identity import Identity
 
 RESOURCE_NAMES = ("slots", "compute", "uplink")
 MAX_AGE_SECONDS = 1.0  # Real seconds for which all callers share one scan.
@@ -67,27 +69,55 @@ class FleetCounter:
             return self._totals
 
 
-def list_sites(
-    state: ClusterState, totals: FleetTotals, records: Iterable[TaskRecord], *, is_one_tenant: bool
-) -> list[api.SiteStatus]:
-    """Return each site's totals, with its update counts in `records`, of one tenant or all."""
+class FleetSummary(Struct):
+    """One cell's FleetTotals, and its update counts that one caller may see."""
+
+    sites: list[api.SiteStatus]
+    capacity: list[float]
+    held_amounts: list[tuple[tuple[TaskKey, ...], list[float]]]
+    update_counts: dict[str, dict[str, int]]  # By site, then task.
+    total_counts: dict[str, int]  # By site.
+
+
+def summarize_fleet(state: ClusterState, totals: FleetTotals, identity: Identity) -> FleetSummary:
     total_counts: Counter[str] = Counter()
-    update_counts: defaultdict[str, dict[str, int]] = defaultdict(dict)
-    for record in records:
+    update_counts: defaultdict[str, Counter[str]] = defaultdict(Counter)
+    is_one_tenant = identity.role == "member"
+    for record in chain.from_iterable(state.task_records.values()):
+        if not can_access_tenant(identity, record.spec.tenant):
+            continue
         for site, use in record.sites.items():
             if use.update_count:
-                counts, name = update_counts[site], record.spec.name
-                counts[name] = counts.get(name, 0) + use.update_count
+                update_counts[site][record.spec.name] += use.update_count
                 total_counts[site] += use.update_count - (
                     use.tenant_shared_update_count if is_one_tenant else use.shared_update_count
                 )
+    return FleetSummary(
+        list(totals.sites.values()),
+        totals.capacity,
+        list(totals.held_by_tasks.items()),
+        dict(update_counts),
+        total_counts,
+    )
+
+
+def list_sites(state: ClusterState, cells: list[FleetSummary]) -> list[api.SiteStatus]:
+    """`state` is the root's. A site that has moved has updates in several cells."""
+    total_counts: Counter[str] = Counter()
+    update_counts: defaultdict[str, Counter[str]] = defaultdict(Counter)
+    for cell in cells:
+        total_counts.update(cell.total_counts)
+        for site, counts in cell.update_counts.items():
+            update_counts[site].update(counts)
+    sites = {status.name: status for cell in cells for status in cell.sites}
     return [
         replace(
             status,
             update_counts=update_counts[site],
             update_count=total_counts[site],
+            cell=state.get_site_cell(site),
             is_paused=get_site_rules(state, site).is_paused,
             is_outside_hours=get_site_rules(state, site).is_outside_hours,
         )
-        for site, status in sorted(totals.sites.items())
+        for site, status in sorted(sites.items())
     ]

@@ -8,8 +8,9 @@ import math
 from bisect import bisect_left
 from collections import defaultdict, deque
 
+from lomara.coordinator.api.calls import Call
+from lomara.coordinator.cells.task_counts import list_total_loads
 from lomara.core.state import Task
-from lomara.leadership.controller import Controller
 from lomara.protocol import api
 from lomara.protocol.values import Record
 
@@ -29,19 +30,19 @@ class ShareSample(Record):
     wall_time: float | None = None
 
 
-def create_sample(controller: Controller) -> ShareSample:
-    shares = {}
-    for name, task in controller.state.tasks.items():
-        if task.status in ("cancelled", "finished") and not task.running_count:
-            continue
-        status = controller.explain_share(name)
-        shares[name] = _Share(
+def create_sample(call: Call) -> ShareSample:
+    state, shares = call.state, {}
+    ended = ("cancelled", "finished")
+    tasks = (x for x in state.tasks.values() if x.status not in ended or x.running_count)
+    for task, load in list_total_loads(call, tasks):
+        status = load.share
+        shares[task.spec.name] = _Share(
             round(status.running_slot_count, 2),
             round(status.entitled_slot_count, 2),
             None if status.window_share is None else round(status.window_share, 4),
             task.spec.tenant,
         )
-    return ShareSample(controller.state.time, shares, controller.state.find_wall_time())
+    return ShareSample(state.time, shares, state.find_wall_time())
 
 
 class ShareRecorder:

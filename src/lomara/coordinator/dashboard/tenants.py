@@ -1,10 +1,11 @@
 """Each tenant's part of the online fleet."""
 
 from collections import defaultdict
+from itertools import chain
 
 import numpy as np
 
-from lomara.coordinator.dashboard.fleet import RESOURCE_NAMES, FleetTotals
+from lomara.coordinator.dashboard.fleet import RESOURCE_NAMES, FleetSummary
 from lomara.core.state import ClusterState
 from lomara.core.tasks.usage import compute_fractions
 from lomara.protocol import api
@@ -12,14 +13,16 @@ from lomara.protocol.tensors import Array
 from lomara.protocol.usage_api import TenantList, TenantStatus
 
 
-def list_tenants(state: ClusterState, listing: api.TaskList, totals: FleetTotals) -> TenantList:
+def list_tenants(
+    state: ClusterState, listing: api.TaskList, cells: list[FleetSummary]
+) -> TenantList:
     """Describe the tenants in `listing`, which has only what the caller may access."""
     held: defaultdict[str, Array] = defaultdict(lambda: np.zeros(len(RESOURCE_NAMES)))
-    for keys, amounts in totals.held_by_tasks.items():
+    for keys, amounts in chain.from_iterable(cell.held_amounts for cell in cells):
         specs = [task.spec for task in state.find_tasks(keys)]
         for spec, fraction in zip(specs, compute_fractions(state, specs), strict=True):
             held[spec.tenant] += fraction * np.array(amounts)
-    capacity = np.maximum(totals.capacity, 1e-9)
+    capacity = np.maximum(np.sum([cell.capacity for cell in cells], axis=0), 1e-9)
     tenants = []
     for name, weight in sorted(listing.tenant_weights.items()):
         tasks = [task for task in listing.tasks if task.tenant == name]
@@ -40,4 +43,4 @@ def list_tenants(state: ClusterState, listing: api.TaskList, totals: FleetTotals
                 dominant_share=shares[dominant_resource],
             )
         )
-    return TenantList(tenants, round(totals.capacity[0]))
+    return TenantList(tenants, round(capacity[0]))

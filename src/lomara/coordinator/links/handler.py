@@ -1,8 +1,6 @@
 """The HTTP handler that accepts a worker's link and feeds its frames to the leader."""
 
 import asyncio
-import contextlib
-import logging
 from collections.abc import Callable
 from functools import partial
 
@@ -11,30 +9,27 @@ from aiohttp import WSMsgType, web
 
 from lomara.aggregator.tickets import TicketSigner
 from lomara.config import NodeConfig
+from lomara.coordinator.links.acceptance import (
+    LinkRefusedError,
+    accept_link,
+    create_follower_response,
+)
 from lomara.coordinator.links.gateways import GatewayLink, GatewayRights
 from lomara.coordinator.links.workers import WorkerLink
 from lomara.coordinator.replication.driver import Driver
 from lomara.coordinator.replication.term import Term
 from lomara.leadership.controller import Controller
 from lomara.protocol.errors import LomaraError
-from lomara.protocol.link import FAILOVER_HEADER, LinkHello, ReportFrame, WorkerInfo
-from lomara.protocol.link_version import (
-    LINK_VERSION,
-    LINK_VERSION_HEADER,
-    LinkVersionError,
-    decode_hello,
-)
+from lomara.protocol.link import LinkHello, ReportFrame, WorkerInfo
 from lomara.security.identity import get_peer_expiry_time, get_peer_identity
 
 MAX_FRAME_BYTES = 64 * 2**20
 MAX_GATEWAY_FRAME_BYTES = 16 * 2**20
-HELLO_TIMEOUT_SECONDS = 5.0
 
-logger = logging.getLogger(__name__)
 _frame_decoder = msgspec.msgpack.Decoder(ReportFrame)
 
 
-class DuplicateWorkerError(LomaraError):
+class DuplicateWorkerError(LinkRefusedError):
     def __init__(self, worker: WorkerInfo) -> None:
         super().__init__(
             "conflict",
@@ -53,14 +48,18 @@ async def handle_link(
         config.cluster.check_certificate(identity)
     except LomaraError as error:
         raise web.HTTPUnauthorized(text=error.message) from error
-    if identity.role == "gateway" and not identity.is_revoked(driver.controller.state.revoked):
+    state = driver.controller.state
+    if identity.role == "gateway" and not identity.is_revoked(state.revoked):
+        if (cell := state.get_site_cell(identity.scope)) != config.cell:
+            # The gateway asks for its cell's addresses while it has no link.
+            response = web.Response(status=503, text=f"site {identity.scope} is in cell {cell}")
+            response.force_close()  # On a shared port, the connection stays with this cell.
+            return response
         driver.record_gateway_request(identity.scope)
     if not driver.is_leader:
         if identity.role == "node":
             driver.record_link_request(identity.name)
-        headers = {FAILOVER_HEADER: "1"} if driver.is_failover_in_progress else None
-        # Workers probe many times a second, and a raised response would be a reference cycle.
-        return web.Response(status=503, text="this coordinator does not lead", headers=headers)
+        return create_follower_response(driver)
     term = driver.get_term()
     rights = None
     if identity.role == "gateway":
@@ -72,32 +71,13 @@ async def handle_link(
         except LomaraError as error:
             raise web.HTTPForbidden(text=error.message) from error
     max_bytes = MAX_GATEWAY_FRAME_BYTES if rights else MAX_FRAME_BYTES
-    socket = web.WebSocketResponse(max_msg_size=max_bytes, compress=False, timeout=0.1)
-    if not socket.can_prepare(request):
-        headers = {"Upgrade": "websocket", LINK_VERSION_HEADER: str(LINK_VERSION)}
-        return web.Response(status=426, text="this coordinator leads", headers=headers)
-    await socket.prepare(request)
-    peer = f"{identity.role} {identity.name}"
-    try:
-        message = await socket.receive(HELLO_TIMEOUT_SECONDS)
-        if message.type == WSMsgType.BINARY:
-            hello = decode_hello(message.data, peer, f"node {config.name}")
-            driver.upgrade.record_accepted_link(peer)
-            await serve_link(
-                term, socket, hello, rights, lambda: config.cluster.check_certificate(identity)
-            )
-    except (DuplicateWorkerError, LinkVersionError) as error:
-        if isinstance(error, LinkVersionError) and error.is_peer_outdated:
-            driver.upgrade.record_refused_link(peer)
-        with contextlib.suppress(ConnectionError, TimeoutError):
-            await socket.send_str(error.message)
-            await socket.receive(HELLO_TIMEOUT_SECONDS)  # A reset could discard the message.
-    except (LomaraError, TimeoutError, msgspec.DecodeError) as error:
-        if term.is_active:
-            logger.warning("ended the link of %s: %r", peer, error)
-    if request.transport:
-        request.transport.abort()
-    return socket
+
+    async def serve_worker(socket: web.WebSocketResponse, hello: LinkHello) -> None:
+        await serve_link(
+            term, socket, hello, rights, lambda: config.cluster.check_certificate(identity)
+        )
+
+    return await accept_link(driver, request, identity, max_bytes, LinkHello, serve_worker)
 
 
 async def serve_link(

@@ -1,4 +1,4 @@
-"""The leader takes copy_count and the zones from etcd, because its cluster.toml may be outdated."""
+"""The leader takes copy_count, the zones and the cells from etcd, not from its cluster.toml."""
 
 import asyncio
 import contextlib
@@ -9,7 +9,8 @@ from lomara.consensus.keys import CLUSTER_KEY
 from lomara.consensus.membership import decode_cluster
 from lomara.consensus.messages import get_key
 from lomara.coordinator.replication.driver import Driver
-from lomara.core.commands import SetCopyCount, SetZones
+from lomara.core.commands import AddCell, SetCopyCount, SetZones
+from lomara.protocol.cells import ROOT_CELL
 from lomara.protocol.errors import LomaraError
 
 _LEADERSHIP_POLL_SECONDS = 0.1
@@ -30,4 +31,8 @@ async def follow_copy_count(driver: Driver, config: NodeConfig) -> None:
                     await driver.execute(SetCopyCount(cluster.copy_count))
                 if term.is_active and cluster.node_zones != driver.controller.state.zones:
                     await driver.execute(SetZones(cluster.node_zones))
+                if term.is_active and config.cell == ROOT_CELL:
+                    cells = set(range(1, cluster.cell_count)) - driver.controller.state.peers.keys()
+                    if cells:
+                        await driver.execute(*map(AddCell, sorted(cells)))
             await asyncio.sleep(_READ_INTERVAL_SECONDS)

@@ -12,7 +12,11 @@ from lomara.config import NodeConfig
 from lomara.consensus.checksums import LogCorrupt
 from lomara.consensus.log import LeadershipLost, LogCompacted, LogTail, ReplicatedLog
 from lomara.coordinator.replication.snapshots import SnapshotWriter
-from lomara.coordinator.replication.takeover import MAX_TAKEOVER_SECONDS, TakeoverTimeout
+from lomara.coordinator.replication.takeover import (
+    MAX_TAKEOVER_SECONDS,
+    TakeoverTimeout,
+    get_successor_delay,
+)
 from lomara.coordinator.replication.term import Term
 from lomara.coordinator.replication.upgrade import Upgrade
 from lomara.core.commands import Command, RecordResignation
@@ -74,7 +78,8 @@ class Driver:
 
     def _create_controller(self) -> Controller:
         """Every replica starts from the same state. The first leader logs the copy count."""
-        return Controller(ClusterState(copy_count=1, time_scale=self._config.cluster.time_scale))
+        time_scale = self._config.cluster.time_scale
+        return Controller(ClusterState(copy_count=1, time_scale=time_scale, cell=self._config.cell))
 
     @property
     def is_leader(self) -> bool:
@@ -210,6 +215,7 @@ class Driver:
                 timeout = self._takeover.get_seconds(time.monotonic())
                 takeover_time = max(progress_time + timeout, quorum_time + QUORUM_RECOVERY_SECONDS)
                 takeover_time += self._get_resignation_delay_seconds(tail.epoch)
+                takeover_time += self._get_successor_delay_seconds(tail.leader)
                 if read_time > progress_time + STALLED_LOG_SECONDS:
                     self._failover_end_time = read_time + FAILOVER_TIMEOUT_COUNT * timeout
                 if progress_time >= read_time:
@@ -236,6 +242,14 @@ class Driver:
         self.controller = controller
         self.upgrade.discard_log()
         return True
+
+    def _get_successor_delay_seconds(self, last_leader: str) -> float:
+        """Spread the leaders of several cells over the machines."""
+        config, cluster = self._config, self._config.cluster
+        if cluster.cell_count == 1:
+            return 0.0
+        names = [node.name for node in cluster.coordinators]
+        return get_successor_delay(names, config.cell, config.name, last_leader)
 
     def _get_resignation_delay_seconds(self, epoch: int) -> float:
         """Order the successors of `epoch`, so that repeated resignations try every coordinator."""

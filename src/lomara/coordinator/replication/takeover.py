@@ -1,6 +1,7 @@
 """How long a follower waits for a silent leader."""
 
 import math
+from collections.abc import Sequence
 
 # Real seconds.
 MIN_TAKEOVER_SECONDS = 0.5
@@ -10,6 +11,25 @@ USUAL_INTERVAL_SECONDS = 0.2
 INTERVAL_HISTORY_SECONDS = 60.0
 # The leader's longest steps visit the whole state, as encoding a snapshot does.
 SNAPSHOT_FACTOR = 2.0
+# With several cells, between two coordinators' attempts. Followers see progress this far apart.
+SUCCESSOR_DELAY_SECONDS = 0.25
+# Likewise for the first leader of a log, whose coordinators may still be starting.
+FIRST_LEADER_DELAY_SECONDS = 1.5
+
+
+def list_preferred_leaders(names: Sequence[str], cell: int) -> list[str]:
+    """Order the coordinators. The cells that prefer one of them differ in their second choice."""
+    turn, index = divmod(cell, len(names))
+    others = [*names[index + 1 :], *names[:index]]
+    offset = turn % len(others) if others else 0
+    return [names[index], *others[offset:], *others[:offset]]
+
+
+def get_successor_delay(names: Sequence[str], cell: int, name: str, last_leader: str) -> float:
+    """Return the real seconds for which coordinator `name` lets preferred ones take over first."""
+    successors = [x for x in list_preferred_leaders(names, cell) if x != last_leader]
+    rank = successors.index(name) if name in successors else len(successors)
+    return rank * (SUCCESSOR_DELAY_SECONDS if last_leader else FIRST_LEADER_DELAY_SECONDS)
 
 
 class TakeoverTimeout:

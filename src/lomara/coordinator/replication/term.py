@@ -11,6 +11,7 @@ from typing import TypeVar
 
 from lomara.config import NodeConfig
 from lomara.consensus.log import RECOVERY_EPOCH_INCREMENT, LeadershipLost, ReplicatedLog
+from lomara.coordinator.links.sender import FrameSender
 from lomara.coordinator.links.workers import WorkerLink
 from lomara.coordinator.replication.snapshots import SnapshotWriter
 from lomara.coordinator.site_hours import list_clock_commands
@@ -67,7 +68,10 @@ class Term:
         self._failure: Exception | None = None
         self._next_wall_clock_time = 0.0
         self.links: dict[str, WorkerLink] = {}
+        self.cell_links: dict[int, FrameSender] = {}  # To the root, or on the root by cell.
+        self.cell_epochs: dict[int, int] = {}  # On the root: of each cell's latest linked leader.
         self.is_active = True
+        self.ended = asyncio.Event()
         self.start_time = self.get_cluster_time()
 
     async def wait_for_capacity(self) -> None:
@@ -94,6 +98,9 @@ class Term:
             await self.wait_for_capacity()
         finally:
             queued_workers.discard(worker_name)
+
+    def request_plan(self) -> None:
+        self._wakeup.set()
 
     def _request_batch(self) -> None:
         self._wakeup.set()
@@ -177,9 +184,10 @@ class Term:
             raise self._failure
         finally:
             self.is_active = False
+            self.ended.set()
             _resolve_waiters(self._capacity_waiters, None)
             _resolve_waiters(self._commit_waiters, False)
-            for link in self.links.values():
+            for link in (*self.links.values(), *self.cell_links.values()):
                 link.close()
 
     async def _collect_reports(self, start_time: float) -> None:
@@ -265,6 +273,7 @@ class Term:
     async def _commit_batch(self, epoch: int, index: int) -> None:
         controller, state = self._controller, self._controller.state
         commands, orders = controller.take_output()
+        cell_frames = [(self.cell_links[x], y) for x, y in controller.cells.take_frames().items()]
         batch_time, waiter_count = state.time, len(self._commit_waiters)
         deliveries = []
         for name, link in self.links.items():
@@ -287,6 +296,8 @@ class Term:
         interval = FRAME_INTERVAL_TOLERANCE * frame_interval
         for link, committed_sequence, link_orders in deliveries:
             link.send_orders(batch_time, committed_sequence, link_orders, interval, wall_time)
+        for cell_link, frame in cell_frames:
+            cell_link.send_frame(frame)
         _resolve_waiters(self._commit_waiters[:waiter_count], True)
         del self._commit_waiters[:waiter_count]
         if snapshot:

@@ -69,6 +69,15 @@ def _add_archive(state: ClusterState, archive: Blob) -> str:
     return add_blob(state, archive)
 
 
+def check_never_run(state: ClusterState, tenant: str, digest: str) -> None:
+    for record in chain.from_iterable(state.task_records.values()):
+        # A snapshot of format 2 may have a record without sites, of a task that was never leased.
+        if record.sites and (record.spec.tenant, record.spec.bundle) == (tenant, digest):
+            raise LomaraError(
+                "conflict", f"bundle {digest} has run at a site, and is kept for that site's record"
+            )
+
+
 def delete_bundle(context: Context, command: DeleteBundle) -> None:
     state, digest, tenant = context.state, command.digest, command.tenant
     bundle = get_tenant_bundle(state, tenant, digest)
@@ -76,12 +85,7 @@ def delete_bundle(context: Context, command: DeleteBundle) -> None:
         digests = [task.spec.bundle, *(item.changes.get("bundle") for item in task.pending_changes)]
         if task.spec.tenant == tenant and digest in digests:
             raise LomaraError("conflict", f"task {name!r} names bundle {digest}")
-    for record in chain.from_iterable(state.task_records.values()):
-        # A snapshot of format 2 may have a record without sites, of a task that was never leased.
-        if record.sites and (record.spec.tenant, record.spec.bundle) == (tenant, digest):
-            raise LomaraError(
-                "conflict", f"bundle {digest} has run at a site, and is kept for that site's record"
-            )
+    check_never_run(state, tenant, digest)
     bundle.tenants.remove(tenant)
     if bundle.tenants:
         return

@@ -21,6 +21,7 @@ from lomara.simulation.clock import WorkloadClock
 from lomara.simulation.faults.gateways import GatewayPlan
 from lomara.simulation.faults.injector import FaultInjector, has_partitions, run_cluster
 from lomara.simulation.population import Population
+from lomara.simulation.site_cells import divide_sites
 from lomara.simulation.workload import Scale, Workload, find_workload, load_workload
 from lomara.verification.history import (
     Event,
@@ -42,8 +43,11 @@ ProgressDisplay = Callable[[WorkloadDriver, WorkloadClock, list[Event]], Corouti
 class BenchOptions:
     coordinator_count: int = 3
     aggregator_count: int | None = None  # None: one per coordinator.
+    cell_count: int = 1
     zones: tuple[str, ...] = ()  # Of each node.
-    worker_count: int | None = None  # Per aggregator and gateway. None: by their boxes.
+    worker_count: int | None = (
+        None  # Per aggregator and cell, and per gateway. None: by their boxes.
+    )
     shard_count: int | None = None  # None: by the size of the fleet.
     # Cores that aggregators and boxes leave to the coordinators, which are then separate nodes.
     reserved_core_count: int = 0
@@ -78,9 +82,13 @@ def run_workload(
                 gateway_plan=_plan_gateways(workload, scale, options),
                 coordinator_count=options.coordinator_count,
                 aggregator_count=aggregator_count,
+                cell_count=options.cell_count,
+                site_cells=_assign_sites(workload, options.cell_count),
                 zones=options.zones,
                 worker_count=options.worker_count
-                or _choose_worker_count(box_count, aggregator_count, scale.time_scale),
+                or _choose_worker_count(
+                    box_count, aggregator_count * options.cell_count, scale.time_scale
+                ),
                 separate_aggregators=options.reserved_core_count > 0,
                 aggregator_cores=cores,
                 time_scale=scale.time_scale,
@@ -113,6 +121,10 @@ def run_workload(
         events = combine_histories([events, *map(read_history, fleet.history_paths)])
     gateway_usage = gateway_monitor.get_usage() if gateways else None
     return create_report(events, usage=monitor.get_usage(), gateway_usage=gateway_usage), events
+
+
+def _assign_sites(workload: Workload, cell_count: int) -> dict[str, int]:
+    return divide_sites(Population(workload).sites, cell_count) if cell_count > 1 else {}
 
 
 def _plan_gateways(workload: Workload, scale: Scale, options: BenchOptions) -> GatewayPlan | None:

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import shutil
 import tempfile
-from collections.abc import AsyncIterator, Iterable, Iterator, Sequence
+from collections.abc import AsyncIterator, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -30,7 +30,12 @@ def has_partitions(events: Iterable[WorkloadEvent]) -> bool:
 
 @contextlib.contextmanager
 def run_cluster(
-    path: Path, *, partitionable: bool, gateway_plan: GatewayPlan | None = None, **options: Any
+    path: Path,
+    *,
+    partitionable: bool,
+    gateway_plan: GatewayPlan | None = None,
+    site_cells: Mapping[str, int] | None = None,
+    **options: Any,
 ) -> Iterator["FaultInjector"]:
     """Create and start a cluster with a fleet profile; `options` go to LocalCluster.create.
 
@@ -44,8 +49,15 @@ def run_cluster(
         if gateway_plan and gateway_plan.partitionable:
             tunnel_port = cluster.ports.allocate_range(1)
         if partitionable or tunnel_port:
-            proxy = stack.enter_context(PartitionProxy(cluster.config.nodes, tunnel_port))
+            config = cluster.config
+            proxy = stack.enter_context(
+                PartitionProxy(config.nodes, tunnel_port, config.cell_count)
+            )
         stack.enter_context(cluster)
+        if site_cells:
+            with cluster.create_client() as client:
+                for site, cell in site_cells.items():
+                    client.admin.set_site_cell(site, cell)
         if gateway_plan:
             gateways = stack.enter_context(LocalGateways(cluster, gateway_plan, tunnel_port))
         yield FaultInjector(cluster, proxy, gateways)

@@ -12,8 +12,10 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from lomara.agent.connector import Connector
+from lomara.protocol.cell_api import SiteCellRequest
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.gateways import MAX_HOLD_SECONDS
+from lomara.protocol.routes import SET_SITE_CELL
 from lomara.security.profile import Profile
 from lomara.simulation.clock import WorkloadClock
 from lomara.simulation.fleet.box import FleetBox, ShardContext
@@ -27,6 +29,7 @@ READY_LINE = "ready"
 # Real seconds.
 _ANSWER_TIMEOUT_SECONDS = 15.0
 _CONNECT_TIMEOUT_SECONDS = 60.0
+_RETRY_SECONDS = 1.0
 _MAX_CONNECTING_COUNT = 64  # During start-up only: a later reconnection is not coordinated.
 
 
@@ -68,6 +71,7 @@ async def run_shard(workload: Workload, profile: Profile, options: ShardOptions)
         specs = Population(workload).create_boxes(options.index, options.count, options.sites)
         boxes = [FleetBox(spec, context) for spec in specs]
         stack.push_async_callback(_stop_boxes, boxes)
+        await _assign_sites(connector, sorted({box.box.site for box in boxes}))
         await _connect_boxes(boxes, options.time_scale)
         print(READY_LINE, flush=True)
         start_time = await _get_start_time(options.start_time)
@@ -97,6 +101,25 @@ async def _wait_for_all(waits: Iterable[Awaitable[None]], timeout_seconds: float
     with contextlib.suppress(TimeoutError):
         async with asyncio.timeout(None if timeout_seconds == math.inf else timeout_seconds):
             await asyncio.gather(*waits)
+
+
+async def _assign_sites(connector: Connector, sites: list[str]) -> None:
+    """A real site gets its cell with its first token, which a simulated one does not need."""
+    deadline = time.monotonic() + _CONNECT_TIMEOUT_SECONDS
+    while True:
+        try:
+            await connector.refresh_control_addresses()
+            if connector.cell_addresses:
+                for site in [site for site in sites if site not in connector.site_cells]:
+                    answer = await connector.send_request(
+                        SET_SITE_CELL, SiteCellRequest(), site=site
+                    )
+                    connector.site_cells[site] = answer.cell
+            return
+        except LomaraError as error:
+            if error.code != "unavailable" or time.monotonic() > deadline:
+                raise
+        await asyncio.sleep(_RETRY_SECONDS)
 
 
 async def _connect_boxes(boxes: list[FleetBox], time_scale: float) -> None:

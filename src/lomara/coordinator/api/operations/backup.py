@@ -1,7 +1,7 @@
 """The snapshot for a backup.
 
 Encoding a large state blocks the event loop for long enough to depose a leader, so a follower
-encodes it whenever one answers.
+encodes it whenever one answers. With several cells, the client replays their logs instead.
 """
 
 import asyncio
@@ -12,6 +12,7 @@ import msgspec
 from aiohttp import web
 
 from lomara.config import NodeConfig
+from lomara.consensus.cuts import CUT_PREFIX, read_cut
 from lomara.coordinator.api.forwarding import POLL_INTERVAL_SECONDS, LeaderForwarder
 from lomara.coordinator.api.operations.blobs import BackupStart
 from lomara.coordinator.api.requests import create_envelope
@@ -36,6 +37,8 @@ class SnapshotExporter:
     async def create_snapshot(self, request: web.Request, identity: Identity | None) -> bytes:
         envelope = await create_envelope(request, CREATE_SNAPSHOT, identity)
         encoded_start = await self._forwarder.call_leader(envelope)
+        if (cell_count := msgspec.json.decode(encoded_start, type=BackupStart).cell_count) > 1:
+            return CUT_PREFIX + msgspec.msgpack.encode(await read_cut(self._node, cell_count))
         if not self._driver.is_leader:
             return await self._save_after(encoded_start)
         for follower in self._node.cluster.coordinators:

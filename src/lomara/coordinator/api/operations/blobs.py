@@ -41,6 +41,7 @@ class BlobLocation(msgspec.Struct):
 
 class BackupStart(msgspec.Struct):
     cluster_time: float  # Blobs that a later state references are not deleted during the backup.
+    cell_count: int = 1
 
 
 class StorageTargets(msgspec.Struct):
@@ -101,11 +102,17 @@ def download_blob(call: Call) -> BlobLocation:
     return locate_blob(call, Blob(blob_id, query.digest, query.size, nodes))
 
 
+def hold_cell_blobs(call: Call) -> api.Empty:
+    """In another cell, before the root begins a backup."""
+    call.controller.deletions.record_snapshot_request()
+    return api.Empty()
+
+
 def create_snapshot(call: Call) -> Change:
     call.controller.deletions.record_snapshot_request()
     # A restore reads these from the snapshot's audit log.
     detail = f"cluster_id={call.node.cluster.cluster_id} cluster_time={call.state.time!r}"
-    return Change([], "cluster", detail, BackupStart(call.state.time))
+    return Change([], "cluster", detail, BackupStart(call.state.time, 1 + len(call.state.peers)))
 
 
 def list_storage_targets(call: Call) -> StorageTargets:

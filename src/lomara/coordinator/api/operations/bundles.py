@@ -8,7 +8,8 @@ from lomara.core.blobs import get_blob
 from lomara.core.boxes.site_rules import get_site_rules
 from lomara.core.commands import AddBundle, DeleteBundle
 from lomara.core.site_state import Bundle
-from lomara.protocol import site_api
+from lomara.core.tasks.bundles import check_never_run
+from lomara.protocol import api, site_api
 from lomara.protocol.eligibility import get_bundle_key
 from lomara.protocol.errors import LomaraError
 
@@ -79,6 +80,13 @@ def _check_key_unapproved(call: Call, digest: str) -> None:
     for rules in call.state.site_rules.values():
         if any(other != digest and get_bundle_key(other) == key for other in rules.approvals):
             raise LomaraError("conflict", f"another digest starts with {key}; change any file")
+
+
+def check_bundle_unused(call: Call) -> api.Empty:
+    """In another cell, before the root deletes the bundle."""
+    call.check_tenant(call.parameters["tenant"])
+    check_never_run(call.state, call.parameters["tenant"], call.parameters["bundle"])
+    return api.Empty()
 
 
 def delete_bundle(call: Call) -> Change:

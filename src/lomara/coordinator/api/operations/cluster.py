@@ -10,6 +10,7 @@ from lomara.config import (
 )
 from lomara.coordinator.api.access import get_role
 from lomara.coordinator.api.calls import Action, Call, Change, Query
+from lomara.coordinator.cells.status import describe_cell
 from lomara.coordinator.dashboard.recent_shares import ShareSample, create_sample
 from lomara.coordinator.replication.isolation import find_failing_nodes
 from lomara.coordinator.zones import summarize_zones
@@ -59,7 +60,7 @@ def summarize_cluster(
         advice.append(f"The servers limit the fleet: {_LIMIT_ADVICE[server_limit]}")
     expiry_times = {w.info.node: w.info.certificate_expiry_time for w in state.workers.values()}
     storage_nodes = redundancy.confirmed_nodes - draining_nodes - find_failing_nodes(controller)
-    return api.ClusterStatus(
+    status = api.ClusterStatus(
         node=node.name,
         leader=state.leader,
         epoch=state.epoch,
@@ -111,6 +112,9 @@ def summarize_cluster(
         server_limit=server_limit,
         wall_time=state.find_wall_time(),
     )
+    if cluster.cell_count > 1:
+        status.cells = [describe_cell(controller, status)]
+    return status
 
 
 def _describe_missing_workers(spec: NodeSpec, live_count: int) -> str:
@@ -170,11 +174,17 @@ def get_status(call: Call) -> api.ClusterStatus:
 
 
 def sample_shares(call: Call) -> ShareSample:
-    return create_sample(call.controller)
+    return create_sample(call)
 
 
 def confirm_access(call: Call) -> api.Empty:
     """Like every query, succeed only if the leader has a quorum and the caller is not revoked."""
+    return api.Empty()
+
+
+def expire_inventories(call: Call) -> api.Empty:
+    """In another cell, before the root drains a node."""
+    call.controller.inventories.expire_inventories()
     return api.Empty()
 
 

@@ -6,15 +6,17 @@ import time
 from datetime import timedelta
 from functools import cache
 
+import msgspec
 from msgspec.structs import replace
 
-from lomara.coordinator.api.calls import Action, Call, Change, Query
+from lomara.coordinator.api.calls import Action, Call, Change, Envelope, Query
 from lomara.coordinator.api.name_validation import (
     check_user_exists,
     check_was_revoked,
     describe_revocation,
     describe_user,
 )
+from lomara.coordinator.api.operations.cells import assign_new_site
 from lomara.coordinator.api.operations.gateways import list_shared_addresses
 from lomara.coordinator.api.operations.sites import check_site_exists
 from lomara.core.boxes.site_rules import get_site_rules
@@ -76,7 +78,10 @@ def create_site_token(call: Call) -> Change:
         shared_addresses=list_shared_addresses(call.state, call.node),
     )
     return Change(
-        [AddEnrolmentToken(_hash_secret(token.secret), EnrolmentToken(site, expiry), now)],
+        [
+            *assign_new_site(call.state, site),
+            AddEnrolmentToken(_hash_secret(token.secret), EnrolmentToken(site, expiry), now),
+        ],
         site,
         f"valid_seconds={request.valid_seconds:g}",
         api.SiteTokenResponse(encode_site_token(token), site, expiry),
@@ -104,7 +109,7 @@ def enrol_box(call: Call) -> Change:
             "unauthenticated", "the site token has expired or is unknown; ask for a new one"
         )
     identity = Identity(request.role, request.box, token.site)
-    _check_name_unused(call.state, identity)
+    _check_name_unused(call, identity)
     issued = _sign_request(call, request.certificate_request, identity, BOX_LIFETIME)
     return Change(
         [EnrolBox(request.box, token.site, is_gateway=request.role == "gateway")],
@@ -114,15 +119,32 @@ def enrol_box(call: Call) -> Change:
     )
 
 
-def _check_name_unused(state: ClusterState, identity: Identity) -> None:
+class OnlineSites(msgspec.Struct):
+    sites: list[str]  # Where a machine with the enrolling one's role and name is online.
+
+
+def find_online_name(call: Call) -> OnlineSites:
+    state, request = call.state, call.decode_body(api.EnrolRequest)
+    if request.role == "gateway":
+        infos = (worker.info for worker in state.workers.values())
+        return OnlineSites(
+            [x.site for x in infos if x.node == get_gateway_node_name(x.site, request.box)]
+        )
+    box = state.boxes.get(request.box)
+    return OnlineSites([box.site] if box and box.worker is not None else [])
+
+
+def find_enrolling_site(state: ClusterState, envelope: Envelope) -> str:
+    """Return an empty string for an unknown token."""
+    secret = msgspec.json.decode(envelope.body, type=api.EnrolRequest).secret
+    token = state.enrolment_tokens.get(_hash_secret(secret))
+    return token.site if token else ""
+
+
+def _check_name_unused(call: Call, identity: Identity) -> None:
     """A name may enrol again, but two running machines with one name disconnect each other."""
-    if identity.role == "gateway":
-        node = get_gateway_node_name(identity.scope, identity.name)
-        is_online = any(worker.info.node == node for worker in state.workers.values())
-    else:
-        box = state.boxes.get(identity.name)
-        is_online = box is not None and box.site == identity.scope and box.worker is not None
-    if is_online:
+    answers = (find_online_name(call), *call.decode_cell_answers(OnlineSites))
+    if any(identity.scope in answer.sites for answer in answers):
         raise LomaraError(
             "conflict",
             f"a {identity.role} named {identity.name!r} is online; give this one another name with "

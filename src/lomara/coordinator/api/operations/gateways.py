@@ -8,27 +8,38 @@ from lomara.coordinator.api.access import can_access_site
 from lomara.coordinator.api.calls import Call, Query
 from lomara.core.state import ClusterState, Worker
 from lomara.protocol import gateway_api
+from lomara.protocol.cells import ROOT_CELL
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.gateways import get_gateway_node_name
 
 
-def list_shared_addresses(state: ClusterState, node: NodeConfig) -> tuple[str, ...]:
-    """Return where gateways reach the coordinators. A node's workers advertise its shared port."""
+def list_shared_addresses(
+    state: ClusterState, node: NodeConfig, cell: int = ROOT_CELL
+) -> tuple[str, ...]:
+    """Return where gateways reach the cell's coordinators. Workers advertise a shared port."""
     advertised = {info.node: info.shared_address for info in state.list_node_workers()}
     return tuple(
         advertised.get(spec.name, node.get_shared_address(spec))
-        or spec.get_public_address(COORDINATOR_PORT)
+        or spec.get_public_address(COORDINATOR_PORT, cell)
         for spec in node.cluster.coordinators
     )
+
+
+def list_link_addresses(state: ClusterState, node: NodeConfig, cell: int) -> tuple[str, ...]:
+    """A gateway of the root links to the coordinators of its profile."""
+    return () if cell == ROOT_CELL else list_shared_addresses(state, node, cell)
 
 
 def get_gateway_settings(call: Call) -> gateway_api.GatewaySettings:
     if call.node.cluster.insecure:
         raise LomaraError("invalid", "a cluster with insecure=true cannot have gateways")
+    cell = call.state.get_site_cell(call.identity.scope)
     return gateway_api.GatewaySettings(
         time_scale=call.state.time_scale,
         ticket_key=TicketSigner(call.node.ticket_secret).derive_site_key(call.identity.scope),
         client_authority=call.node.credentials.client_authority_path.read_text(),
+        cell=cell,
+        link_addresses=list_link_addresses(call.state, call.node, cell),
     )
 
 
@@ -44,13 +55,16 @@ def list_gateways(call: Call) -> gateway_api.GatewayList:
         for node, own in workers.items()
         if own[0].info.site
     }
-    return gateway_api.GatewayList(
-        [
-            _describe_gateway(call, name, site, workers[get_gateway_node_name(site, name)])
-            for name, site in sorted(sites.items(), key=lambda item: item[::-1])
-            if can_access_site(call.identity, site) and name not in state.revoked["box"]
-        ]
-    )
+    gateways = {
+        (site, name): _describe_gateway(
+            call, name, site, workers[get_gateway_node_name(site, name)]
+        )
+        for name, site in sites.items()
+        if can_access_site(call.identity, site) and name not in state.revoked["box"]
+    }
+    for answer in call.decode_cell_answers(gateway_api.GatewayList):
+        gateways |= {(item.site, item.name): item for item in answer.gateways if item.worker_count}
+    return gateway_api.GatewayList([gateways[key] for key in sorted(gateways)])
 
 
 def _describe_gateway(

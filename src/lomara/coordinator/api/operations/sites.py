@@ -3,6 +3,7 @@
 import time
 from typing import Any
 
+import msgspec
 from msgspec.structs import replace
 
 from lomara.coordinator.api.calls import Action, Call, Change, Query
@@ -25,14 +26,19 @@ MAX_WITHDRAWAL_COUNT = 256
 _NULLABLE_SPEC_KEYS = ("bundle", "privacy", "best_metric", "best_mode")
 
 
-def check_site_exists(state: ClusterState, site: str, advice: str) -> None:
-    """Refuse a mistyped name, with which withdrawing access would only seem to succeed."""
-    if not (
-        site in state.site_rules
+def has_site_joined(state: ClusterState, site: str) -> bool:
+    return (
+        site in state.site_cells
         or site in state.enrolled_boxes.values()
+        or site in state.enrolled_gateways.values()
         or any(token.site == site for token in state.enrolment_tokens.values())
         or any(box.site == site for box in state.boxes.values())
-    ):
+    )
+
+
+def check_site_exists(state: ClusterState, site: str, advice: str) -> None:
+    """Refuse a mistyped name, with which withdrawing access would only seem to succeed."""
+    if not (site in state.site_rules or has_site_joined(state, site)):
         raise LomaraError("not_found", f"site {site!r} has no boxes and no tokens; {advice}")
 
 
@@ -100,6 +106,13 @@ def rejoin_site(call: Call) -> Change:
 
 def list_site_boxes(call: Call) -> site_api.BoxList:
     get_rules(call)
+    boxes = {box.name: box for box in list_cell_boxes(call).boxes}
+    for answer in call.decode_cell_answers(site_api.BoxList):
+        boxes |= {box.name: box for box in answer.boxes}
+    return site_api.BoxList([boxes[name] for name in sorted(boxes)])
+
+
+def list_cell_boxes(call: Call) -> site_api.BoxList:
     state, site = call.state, call.parameters["site"]
     names = {name for name, box_site in state.enrolled_boxes.items() if box_site == site}
     names.update(box.name for box in _list_boxes(state, site))
@@ -136,8 +149,37 @@ def _describe_box(state: ClusterState, name: str, is_revoked: bool) -> site_api.
 
 
 def list_site_tasks(call: Call) -> site_api.SiteTaskList:
+    """A site that has moved has a record of one spec in several cells."""
+    get_rules(call)
+    items = list_cell_site_tasks(call).tasks
+    for answer in call.decode_cell_answers(site_api.SiteTaskList):
+        unmatched = list(items)
+        for added in answer.tasks:
+            if item := next((x for x in unmatched if _is_same_record(x, added)), None):
+                unmatched.remove(item)
+                _add_use(item, added)
+            else:
+                items.append(added)
+    return site_api.SiteTaskList(items)
+
+
+def _is_same_record(first: site_api.SiteTask, second: site_api.SiteTask) -> bool:
+    is_same_spec = msgspec.to_builtins(first.spec) == msgspec.to_builtins(second.spec)
+    return is_same_spec and (first.id, first.status) == (second.id, second.status)
+
+
+def _add_use(item: site_api.SiteTask, added: site_api.SiteTask) -> None:
+    item.lease_count += added.lease_count
+    item.update_count += added.update_count
+    times = [x.first_wall_time for x in (item, added)] + [x.last_wall_time for x in (item, added)]
+    item.first_wall_time = min(filter(None, times), default=None)
+    item.last_wall_time = max(filter(None, times), default=None)
+
+
+def list_cell_site_tasks(call: Call) -> site_api.SiteTaskList:
     """List what has run at the site, then the active tasks that ask for its data."""
-    rules, state, site = get_rules(call), call.state, call.parameters["site"]
+    state, site = call.state, call.parameters["site"]
+    rules = get_site_rules(state, site)
     tasks = {get_record_key(name, task.id): task for name, task in state.tasks.items()}
     items = []
     for key, records in state.task_records.items():

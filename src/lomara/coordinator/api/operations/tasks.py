@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Iterable
+from itertools import chain
 from typing import Literal
 
 from msgspec.structs import asdict, replace
@@ -11,6 +12,12 @@ from lomara.coordinator.api.calls import Action, Call, Change, Query
 from lomara.coordinator.api.name_validation import check_tenant_exists
 from lomara.coordinator.api.operations.versions import describe_version
 from lomara.coordinator.api.stalls import describe_stall
+from lomara.coordinator.cells.task_counts import (
+    TaskLoad,
+    add_task_counts,
+    list_task_counts,
+    list_total_loads,
+)
 from lomara.core.commands import ChangeTask, SetWeight, SplitJob, TaskAction, UpdateTask
 from lomara.core.evaluations.panels import count_panel_boxes
 from lomara.core.evaluations.pending import list_undecided_numbers
@@ -18,8 +25,7 @@ from lomara.core.jobs.demand import get_open_version, is_waiting_for_members
 from lomara.core.jobs.families import find_affinity, find_rejoinable_job
 from lomara.core.jobs.members import count_member_boxes
 from lomara.core.jobs.quantization import estimate_upload_bytes
-from lomara.core.rounds.sealing import count_open_updates
-from lomara.core.state import ClusterState, Job, ManifestEntry, Task
+from lomara.core.state import ClusterState, Job, Task
 from lomara.core.tasks.changes import count_earlier_evaluations, ends_evaluation_early, plan_change
 from lomara.core.tasks.retention import find_best_version
 from lomara.core.tasks.spec_limits import (
@@ -70,8 +76,8 @@ def hide_other_tenants(call: Call, outlook: api.Outlook | None) -> api.Outlook |
     return replace(outlook, conflicting_tasks=visible_names)
 
 
-def _summarize_task(call: Call, task: Task) -> api.TaskSummary:
-    spec, share = task.spec, call.controller.explain_share(task.spec.name)
+def _summarize_task(call: Call, task: Task, load: TaskLoad) -> api.TaskSummary:
+    spec, share = task.spec, load.share
     share = replace(share, outlook=hide_other_tenants(call, share.outlook))
     failure = call.controller.get_aggregation_failure(spec.name)
     return api.TaskSummary(
@@ -80,17 +86,13 @@ def _summarize_task(call: Call, task: Task) -> api.TaskSummary:
         status=task.status,
         weight=spec.weight,
         group=list(call.state.jobs[task.job].tasks),
-        running_count=task.running_count,
-        acknowledged_count=task.acknowledged_count,
+        running_count=load.running_count,
+        acknowledged_count=load.acknowledged_count,
         latest=describe_version(task, task.versions[-1]),
         share=share,
         id=task.id,
         stall=describe_stall(call.state, task, share, failure),
     )
-
-
-def _get_pending_entries(job: Job) -> list[ManifestEntry]:
-    return (job.sealed_round.entries if job.sealed_round else []) + job.open_round.entries
 
 
 def list_tasks(call: Call) -> api.TaskList:
@@ -100,7 +102,8 @@ def list_tasks(call: Call) -> api.TaskList:
         for tenant, weight in state.tenant_weights.items()
         if can_access_tenant(call.identity, tenant)
     }
-    return api.TaskList(state.time, [_summarize_task(call, task) for task in tasks], tenant_weights)
+    summaries = [_summarize_task(call, task, load) for task, load in list_total_loads(call, tasks)]
+    return api.TaskList(state.time, summaries, tenant_weights)
 
 
 def _describe_privacy(task: Task) -> api.PrivacyStatus | None:
@@ -111,13 +114,6 @@ def _describe_privacy(task: Task) -> api.PrivacyStatus | None:
     spent_version = budget.epsilons[-1][0] if latest == budget.last_version else latest
     epsilon = budget.get_epsilon(spent_version)
     return api.PrivacyStatus(epsilon, budget.noise_multiplier, budget.last_version)
-
-
-def _list_rejected_boxes(job: Job) -> list[api.RejectedBox]:
-    return [
-        api.RejectedBox(name, x.site, x.time, x.excess.norm, x.excess.limit, x.excess.key)
-        for name, x in job.norm_rejections.items()
-    ]
 
 
 def _get_dominant_box(state: ClusterState, task: Task, job: Job) -> api.DominantBox | None:
@@ -137,8 +133,9 @@ def _summarize_model(task: Task, job: Job) -> api.ModelSummary:
 def get_task(call: Call) -> api.TaskDetail:
     task = call.get_task()
     job = call.state.jobs[task.job]
+    counts = add_task_counts(list_task_counts(call, task))
     return api.TaskDetail(
-        **asdict(_summarize_task(call, task)),
+        **asdict(_summarize_task(call, task, counts.load)),
         cluster_time=call.state.time,
         spec=convert_to_table(task.spec),
         info=_summarize_model(task, job),
@@ -146,20 +143,20 @@ def get_task(call: Call) -> api.TaskDetail:
         open_round=api.RoundStatus(
             open_time=job.open_round.open_time,
             due_time=job.open_round.due_time,
-            update_count=len(job.open_round.entries),
+            update_count=len(counts.pending_leases.get(get_open_version(call.state, job), ())),
             box_count=count_member_boxes(job.open_round, task.spec.name),
             merging=job.sealed_round is not None,
             abort_count=job.abort_count,
             min_box_count=max(job.spec.min_updates, job.open_round.min_box_count),
-            open_update_count=count_open_updates(call.state, job),
+            open_update_count=counts.open_update_count,
         ),
-        pending_count=len(_get_pending_entries(job)),
-        site_update_counts=task.site_update_counts,
-        error_counts=task.error_counts,
-        error_advice=list_error_advice(task.error_counts, task.spec, task.info),
-        last_rejection=task.last_rejection,
-        site_error_counts=task.site_error_counts,
-        last_errors=task.last_errors,
+        pending_count=sum(map(len, counts.pending_leases.values())),
+        site_update_counts=counts.site_update_counts,
+        error_counts=counts.load.error_counts,
+        error_advice=list_error_advice(counts.load.error_counts, task.spec, task.info),
+        last_rejection=counts.last_rejection,
+        site_error_counts=counts.site_error_counts,
+        last_errors=counts.last_errors,
         changes=task.changes,
         pending_changes=task.pending_changes,
         best_version=best.number if (best := find_best_version(task)) else None,
@@ -167,16 +164,19 @@ def get_task(call: Call) -> api.TaskDetail:
         panel_site_counts=count_panel_boxes(call.state, task),
         privacy=_describe_privacy(task),
         splits=task.splits,
-        rejected_boxes=_list_rejected_boxes(job),
+        rejected_boxes=counts.rejected_boxes,
         dominant_box=_get_dominant_box(call.state, task, job),
     )
 
 
 def list_pending_leases(call: Call) -> api.PendingLeases:
     task = call.get_task()
-    job = call.state.jobs[task.job]
-    leases = [entry.lease for entry in _get_pending_entries(job)]
-    return api.PendingLeases(task.spec.name, task.versions[-1].number, leases)
+    cells, latest_version = list_task_counts(call, task), task.versions[-1].number
+    if any(cell.latest_version != latest_version for cell in cells):
+        # A reopened round can have moved a cell's updates into an earlier version.
+        raise LomaraError("stale", f"a cell has answered before version {latest_version}")
+    leases = list(chain.from_iterable(add_task_counts(cells).pending_leases.values()))
+    return api.PendingLeases(task.spec.name, latest_version, leases)
 
 
 def _find_previous_spec(call: Call, task: Task, from_version: int | None) -> TaskSpec:

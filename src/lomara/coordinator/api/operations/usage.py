@@ -6,7 +6,7 @@ from typing import get_args
 
 from lomara.coordinator.api.access import can_access_site, can_access_tenant
 from lomara.coordinator.api.calls import Call, Query
-from lomara.core.site_state import TaskRecord
+from lomara.core.site_state import TaskRecord, Usage
 from lomara.core.tasks.usage import get_month
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.usage_api import UsageDimension, UsageQuery, UsageReport, UsageRow
@@ -41,6 +41,22 @@ def _list_records(call: Call) -> Iterator[tuple[str, TaskRecord]]:
                 yield key.partition("/")[2], record
 
 
+def _add_usage(rows: dict[_RowKey, UsageRow], key: _RowKey, usage: Usage | UsageRow) -> None:
+    row = rows.get(key) or rows.setdefault(key, UsageRow(*key))
+    row.device_seconds += usage.device_seconds
+    row.revoked_seconds += usage.revoked_seconds
+    row.upload_bytes += usage.upload_bytes
+    row.download_bytes += usage.download_bytes
+
+
+def _check_row_count(rows: dict[_RowKey, UsageRow]) -> None:
+    if len(rows) > MAX_ROW_COUNT:
+        raise LomaraError(
+            "too_large",
+            f"the report has over {MAX_ROW_COUNT} rows; select fewer months or dimensions",
+        )
+
+
 def get_usage(call: Call) -> UsageReport:
     query, identity = call.decode_body(UsageQuery), call.identity
     first = get_month(call.state.wall_time) if query.month is None else query.month
@@ -65,17 +81,15 @@ def get_usage(call: Call) -> UsageReport:
             prefix = (month if "month" in dimensions else None, tenant, task, task and task_id)
             for site, usage in sites.items():
                 if can_access_site(identity, site):
-                    key = (*prefix, site if has_site else None)
-                    row = rows.get(key) or rows.setdefault(key, UsageRow(*key))
-                    row.device_seconds += usage.device_seconds
-                    row.revoked_seconds += usage.revoked_seconds
-                    row.upload_bytes += usage.upload_bytes
-                    row.download_bytes += usage.download_bytes
-            if len(rows) > MAX_ROW_COUNT:
-                raise LomaraError(
-                    "too_large",
-                    f"the report has over {MAX_ROW_COUNT} rows; select fewer months or dimensions",
-                )
+                    _add_usage(rows, (*prefix, site if has_site else None), usage)
+            _check_row_count(rows)
+    for report in call.decode_cell_answers(UsageReport):
+        if report.month != first:
+            raise LomaraError("stale", f"a cell is in month {report.month}; expected {first}")
+        recorded_months.update(report.recorded_months)
+        for row in report.rows:
+            _add_usage(rows, (row.month, row.tenant, row.task, row.task_id, row.site), row)
+        _check_row_count(rows)
     keys = sorted(rows, key=lambda key: [part or "" for part in key])
     return UsageReport(first, last, [rows[key] for key in keys], sorted(recorded_months))
 

@@ -5,6 +5,7 @@ from bisect import bisect_left
 from msgspec.structs import replace
 
 from lomara.coordinator.api.calls import Action, Call, Change, Query
+from lomara.coordinator.cells.task_counts import add_task_counts, list_task_counts
 from lomara.core.commands import PinVersion
 from lomara.core.state import SiteMeans, Task, Version
 from lomara.core.tasks import retention
@@ -118,16 +119,19 @@ def list_site_metrics(call: Call) -> api.SiteMetricsList:
         for site, version in latest.items()
     }
     training = {site: _describe_means(x.version, x) for site, x in task.site_metrics.items()}
+    counts = add_task_counts(list_task_counts(call, task))
     return api.SiteMetricsList(
         [
             api.SiteMetrics(
                 site=site,
-                update_count=task.site_update_counts.get(site, 0),
-                error_counts=task.site_error_counts.get(site, {}),
+                update_count=counts.site_update_counts.get(site, 0),
+                error_counts=counts.site_error_counts.get(site, {}),
                 training=training.get(site),
                 evaluation=evaluations.get(site),
             )
-            for site in sorted({*task.site_update_counts, *task.site_error_counts, *evaluations})
+            for site in sorted(
+                {*counts.site_update_counts, *counts.site_error_counts, *evaluations}
+            )
         ]
     )
 

@@ -101,6 +101,21 @@ function createZoneTable(zones) {
   return createTable(columns, zones, (zone) => zone.name);
 }
 
+function createCellTable(cells) {
+  const createHealthBadge = (cell) =>
+    cell.is_linked ? createBadge("up", "good") : createBadge(cell.leader ? "no link to the root" : "no leader", "bad");
+  const createCountColumn = (title, key) => [title, (cell) => (cell.leader ? formatCount(cell[key]) : MISSING), "number"];
+  const columns = [
+    ["Cell", (cell) => (cell.number === 0 ? "0 (root)" : String(cell.number))],
+    ["Health", createHealthBadge],
+    ["Leader", (cell) => cell.leader ?? MISSING],
+    createCountColumn("Sites", "site_count"),
+    createCountColumn("Online boxes", "online_box_count"),
+    createCountColumn("Running leases", "lease_count"),
+  ];
+  return createTable(columns, cells, (cell) => String(cell.number));
+}
+
 export async function renderNodes({ status, gateways }) {
   const nodeColumns = [
     ["Node", (node) => node.name],
@@ -132,6 +147,8 @@ export async function renderNodes({ status, gateways }) {
       `Epoch ${status.epoch}, as ${status.node} reports it.`,
       createTable(nodeColumns, status.nodes, (node) => node.name),
     ),
+    status.cells.length > 0 &&
+      createSection("Cells", "Each has its own leader, which leases its sites' boxes.", createCellTable(status.cells)),
     status.zones.length > 0 &&
       createSection(
         "Zones",

@@ -1,0 +1,1 @@
+"""What a coordinator does only in a cluster of several cells."""

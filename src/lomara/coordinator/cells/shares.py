@@ -1,0 +1,72 @@
+"""A task's share of the whole fleet, from its share in each cell."""
+
+from collections import Counter
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from lomara.leadership.explanations import RESOURCE_NAMES
+from lomara.protocol.api import Outlook, ShareStatus
+
+
+class CellShare(Struct):
+    cell: int
+    share: ShareStatus
+    capacity: list[float]  # Of the cell's online boxes, in the order of RESOURCE_NAMES.
+
+
+def merge_shares(cells: list[CellShare]) -> ShareStatus:
+    """Amounts add up. The explanations are those of the cell with the most eligible boxes."""
+    shares = [item.share for item in cells]
+    main = max(cells, key=lambda x: (x.share.eligible_box_count, _count_unavailable(x.share)))
+    eligible_shares = [share for share in shares if share.eligible_box_count] or [main.share]
+    device_seconds = sum(share.window_device_seconds for share in shares)
+    entitled_seconds = sum(share.window_entitled_seconds for share in shares)
+    resource_index = RESOURCE_NAMES.index(main.share.dominant_resource)
+    held_amount = sum(x.share.dominant_share * x.capacity[resource_index] for x in cells)
+    reason = main.share.reason
+    if reason and len(eligible_shares) > 1:
+        reason = f"in cell {main.cell}, {reason}"
+    return ShareStatus(
+        running_slot_count=sum(share.running_slot_count for share in shares),
+        entitled_slot_count=sum(share.entitled_slot_count for share in shares),
+        window_share=device_seconds / entitled_seconds if entitled_seconds > 1e-6 else None,
+        eligible_box_count=sum(share.eligible_box_count for share in shares),
+        reason=reason,
+        window_device_seconds=device_seconds,
+        window_entitled_seconds=entitled_seconds,
+        dominant_resource=main.share.dominant_resource,
+        dominant_share=held_amount / max(sum(x.capacity[resource_index] for x in cells), 1e-9),
+        floor_slot_count=sum(share.floor_slot_count for share in shares),
+        outlook=_merge_outlooks(cells, main.share.outlook),
+        failure_streak=min(share.failure_streak for share in eligible_shares),
+        unavailable_box_counts=sum((Counter(x.unavailable_box_counts) for x in shares), Counter()),
+        unavailable_boxes=_add_causes([share.unavailable_boxes for share in shares]),
+    )
+
+
+def _count_unavailable(share: ShareStatus) -> int:
+    return sum(share.unavailable_box_counts.values())
+
+
+def _add_causes(descriptions: list[str]) -> str:
+    """Each description is from describe_causes: a count and a cause, between semicolons."""
+    counts: Counter[str] = Counter()
+    for item in "; ".join(filter(None, descriptions)).split("; "):
+        count, _, cause = item.partition(" ")
+        if cause:
+            counts[cause] += int(count)
+    return "; ".join(f"{count} {cause}" for cause, count in counts.most_common())
+
+
+def _merge_outlooks(cells: list[CellShare], main: Outlook | None) -> Outlook | None:
+    outlooks = [item.share.outlook for item in cells if item.share.outlook]
+    slot_count = sum(outlook.entitled_slot_count for outlook in outlooks)
+    if main is None or not slot_count:
+        return main
+    return replace(
+        main,
+        entitled_slot_count=slot_count,
+        fleet_fraction=slot_count / max(sum(item.capacity[0] for item in cells), 1.0),
+        expected_share=sum(x.expected_share * x.entitled_slot_count for x in outlooks) / slot_count,
+    )

@@ -1,0 +1,166 @@
+"""What each log counts of a task on its own boxes, and the totals over all cells."""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterable
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from lomara.coordinator.api.calls import Call
+from lomara.coordinator.cells.shares import CellShare, merge_shares
+from lomara.core.jobs.demand import get_open_version
+from lomara.core.rounds.sealing import count_open_updates
+from lomara.core.site_state import get_record_key
+from lomara.core.state import Job, Task
+from lomara.leadership.controller import Controller
+from lomara.protocol import api
+
+
+class TaskLoad(Struct):
+    running_count: int
+    acknowledged_count: int
+    error_counts: dict[str, int]
+    share: api.ShareStatus
+    cell: int = 0
+    capacity: list[float] = []  # As in CellShare.
+
+
+class TaskLoads(Struct):
+    loads: dict[str, TaskLoad]  # By get_record_key.
+
+
+class TaskCounts(Struct):
+    key: str  # From get_record_key.
+    cluster_time: float
+    load: TaskLoad
+    latest_version: int
+    pending_leases: dict[int, list[str]]  # By the version that will include them.
+    open_update_count: int
+    site_update_counts: dict[str, int]
+    site_error_counts: dict[str, dict[str, int]]
+    last_errors: dict[str, api.ErrorSource]
+    last_rejection: str
+    rejected_boxes: list[api.RejectedBox]
+
+
+class OptionalTaskCounts(Struct):
+    counts: TaskCounts | None  # None if the cell does not have the task yet.
+
+
+def _get_key(task: Task) -> str:
+    return get_record_key(task.spec.name, task.id)
+
+
+def _measure_load(controller: Controller, task: Task) -> TaskLoad:
+    share = controller.explain_share(task.spec.name)
+    load = TaskLoad(task.running_count, task.acknowledged_count, task.error_counts, share)
+    if controller.state.peers:
+        scheduler, load.cell = controller.scheduler_guard.scheduler, controller.state.cell
+        load.capacity = list(map(float, scheduler.planner.capacity)) if scheduler else [0.0] * 3
+    return load
+
+
+def _add_loads(loads: list[TaskLoad]) -> TaskLoad:
+    if len(loads) == 1:
+        return loads[0]
+    return TaskLoad(
+        sum(load.running_count for load in loads),
+        sum(load.acknowledged_count for load in loads),
+        sum((Counter(load.error_counts) for load in loads), Counter()),
+        merge_shares([CellShare(load.cell, load.share, load.capacity) for load in loads]),
+    )
+
+
+def _list_rejected_boxes(job: Job) -> list[api.RejectedBox]:
+    return [
+        api.RejectedBox(name, x.site, x.time, x.excess.norm, x.excess.limit, x.excess.key)
+        for name, x in job.norm_rejections.items()
+    ]
+
+
+def _count_task(call: Call, task: Task) -> TaskCounts:
+    state, latest_version = call.state, task.versions[-1].number
+    job = state.jobs[task.job]
+    rounds = {latest_version + 1: job.sealed_round, get_open_version(state, job): job.open_round}
+    return TaskCounts(
+        key=_get_key(task),
+        cluster_time=state.time,
+        load=_measure_load(call.controller, task),
+        latest_version=latest_version,
+        pending_leases={
+            number: [entry.lease for entry in item.entries]
+            for number, item in rounds.items()
+            if item is not None
+        },
+        open_update_count=count_open_updates(state, job),
+        site_update_counts=task.site_update_counts,
+        site_error_counts=task.site_error_counts,
+        last_errors=task.last_errors,
+        last_rejection=task.last_rejection,
+        rejected_boxes=_list_rejected_boxes(job),
+    )
+
+
+def list_cell_loads(call: Call) -> TaskLoads:
+    tasks = call.list_tasks() if call.envelope.identity else call.state.tasks.values()
+    return TaskLoads({_get_key(task): _measure_load(call.controller, task) for task in tasks})
+
+
+def count_cell_task(call: Call) -> OptionalTaskCounts:
+    task = call.state.tasks.get(call.parameters["task"])
+    return OptionalTaskCounts(_count_task(call, task) if task else None)
+
+
+def get_total_load(root: Controller, task: Task, answers: list[TaskLoads]) -> TaskLoad:
+    """Add the other cells' answers to list_cell_loads."""
+    loads = (answer.loads.get(_get_key(task)) for answer in answers)
+    return _add_loads([_measure_load(root, task), *filter(None, loads)])
+
+
+def list_total_loads(call: Call, tasks: Iterable[Task]) -> list[tuple[Task, TaskLoad]]:
+    answers = call.decode_cell_answers(TaskLoads)
+    return [(task, get_total_load(call.controller, task, answers)) for task in tasks]
+
+
+def list_task_counts(call: Call, task: Task) -> list[TaskCounts]:
+    """Return the root's counts, and then the other cells' answers to count_cell_task."""
+    answers = (answer.counts for answer in call.decode_cell_answers(OptionalTaskCounts))
+    return [_count_task(call, task), *(x for x in answers if x and x.key == _get_key(task))]
+
+
+def add_task_counts(cells: list[TaskCounts]) -> TaskCounts:
+    """Return the totals, with the root's times and latest version."""
+    root = cells[0]
+    if len(cells) == 1:
+        return root
+    lease_versions: dict[str, int] = {}  # The root's sealed round repeats the cells' parts.
+    site_errors: defaultdict[str, Counter[str]] = defaultdict(Counter)
+    errors, rejected_boxes = [], []
+    for cell in cells:
+        for number, leases in cell.pending_leases.items():
+            if number > root.latest_version:
+                lease_versions |= dict.fromkeys(leases, number)
+        for site, counts in cell.site_error_counts.items():
+            site_errors[site].update(counts)
+        offset = root.cluster_time - cell.cluster_time
+        errors += [(key, replace(x, time=x.time + offset)) for key, x in cell.last_errors.items()]
+        rejected_boxes += [replace(x, time=x.time + offset) for x in cell.rejected_boxes]
+    pending_leases: dict[int, list[str]] = {}
+    for lease, number in lease_versions.items():
+        pending_leases.setdefault(number, []).append(lease)
+    rejecting_cells = [cell for cell in cells if cell.last_rejection]
+    return replace(
+        root,
+        load=_add_loads([cell.load for cell in cells]),
+        pending_leases=pending_leases,
+        open_update_count=sum(cell.open_update_count for cell in cells),
+        site_update_counts=sum((Counter(cell.site_update_counts) for cell in cells), Counter()),
+        site_error_counts=dict(site_errors),
+        last_errors=dict(sorted(errors, key=lambda item: item[1].time)),
+        last_rejection=min(rejecting_cells, key=_get_error_age, default=root).last_rejection,
+        rejected_boxes=sorted(rejected_boxes, key=lambda box: box.time),
+    )
+
+
+def _get_error_age(cell: TaskCounts) -> float:
+    return cell.cluster_time - max((x.time for x in cell.last_errors.values()), default=0.0)

@@ -1,0 +1,67 @@
+"""The snapshots of a backup: one for each cell, the root's first."""
+
+from pathlib import Path
+
+import msgspec
+
+from lomara.consensus.cuts import CUT_PREFIX, LogContent, LogCut
+from lomara.core.state import ClusterState
+from lomara.leadership.controller import Controller
+from lomara.leadership.formats import decode_batch, decode_snapshot, is_earlier_format
+from lomara.protocol.cells import ROOT_CELL
+from lomara.protocol.errors import LomaraError
+from lomara.protocol.tensors import compute_digest
+from lomara.protocol.values import Blob
+from lomara.storage.blob_store import BlobReader, BlobStore
+
+
+def _get_snapshot_id(cell: int) -> str:
+    """A snapshot is stored as a blob, which gives it a checksum and a format version."""
+    return f"0-{cell}"
+
+
+def extract_snapshots(response: bytes) -> list[bytes]:
+    """`response` is the body of CREATE_SNAPSHOT."""
+    if not response.startswith(CUT_PREFIX):
+        if is_earlier_format(response):
+            # A converted state may reference fewer blobs than that release needs for a restore.
+            raise LomaraError(
+                "conflict",
+                "the cluster runs an earlier release; use that release's `lomara backup`",
+            )
+        return [response]
+    cut = msgspec.msgpack.decode(memoryview(response)[len(CUT_PREFIX) :], type=LogCut)
+    return [_replay_log(log, cell, cut.time_scale) for cell, log in enumerate(cut.logs)]
+
+
+def _replay_log(log: LogContent, cell: int, time_scale: float) -> bytes:
+    if any(map(is_earlier_format, filter(None, (log.snapshot, *log.batches)))):
+        raise LomaraError(
+            "unavailable", "the cluster has no snapshot since its upgrade; try again in a minute"
+        )
+    if log.snapshot:
+        controller = Controller.load(log.snapshot)
+    else:
+        controller = Controller(ClusterState(copy_count=1, time_scale=time_scale, cell=cell))
+    for batch in log.batches:
+        controller.replay(decode_batch(batch))
+    return controller.save()
+
+
+def write_snapshots(directory: Path, snapshots: list[bytes]) -> None:
+    """The root's is written last, so a directory without it is an interrupted backup."""
+    for cell, snapshot in reversed(list(enumerate(snapshots))):
+        blob = Blob(_get_snapshot_id(cell), compute_digest(snapshot), len(snapshot), [])
+        BlobStore(directory).write(blob, memoryview(snapshot))
+
+
+def read_snapshots(directory: Path) -> list[tuple[ClusterState, bytes]]:
+    """Return each cell's state and saved scheduler."""
+
+    def read_snapshot(cell: int) -> tuple[ClusterState, bytes]:
+        if not (directory / _get_snapshot_id(cell)).exists():
+            raise LomaraError("not_found", f"{directory} is not a complete backup")
+        return decode_snapshot(bytes(BlobReader(directory).read(_get_snapshot_id(cell))))
+
+    root = read_snapshot(ROOT_CELL)
+    return [root, *map(read_snapshot, sorted(root[0].peers))]
