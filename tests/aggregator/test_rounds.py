@@ -116,7 +116,7 @@ async def test_one_aggregation_fits_the_memory_budget():
         total_weight=1.0,
         noise_deviation=0.0,
         optimizer=OptimizerSpec(),
-        **dict.fromkeys(["optimizer_state", "head_rules", "statistics", "patch_bits"]),
+        **dict.fromkeys(["optimizer_state", "head_rules", "statistics", "patch_bits", "frozen"]),
         has_unknown_variances=False,
         **dict.fromkeys(["optimizer_members", "variance_tensors", "other_manifests"], ()),
     )

@@ -151,7 +151,7 @@ def test_scheduler_plans_with_patches_only_after_a_cache_hit(scenario):
 
     def estimate_bytes(outcome, **fields):
         estimates.record_release(lease, Release(lease.id, outcome, **fields))
-        return round(estimates.get_megabits("b") * 125_000)
+        return round(estimates.estimate_seconds("b", 8e-6))
 
     assert estimate_bytes("uploaded") == MODEL_BYTES
     assert estimate_bytes("uploaded", download_bytes=MODEL_BYTES) == MODEL_BYTES

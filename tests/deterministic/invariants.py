@@ -103,5 +103,6 @@ def _validate_references(state: ClusterState) -> None:
         for current in filter(None, (job.open_round, job.sealed_round)):
             expected.update(item.blob_id for item in current.sums)
     expected.update(bundle.blob_id for bundle in state.bundles.values())
+    expected.update(state.frozen_blob_ids.values())
     del expected[None]
     assert {blob.id: blob.reference_count for blob in state.blobs.values()} == dict(expected)

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import time
 from collections.abc import Awaitable, Callable, Collection
 from dataclasses import dataclass
@@ -20,7 +21,15 @@ from lomara.agent.work import (
     Work,
     WorkError,
 )
-from lomara.protocol.box import MEMBER_ERROR_PREFIX, Evaluation, Extend, Grant, Receipt, Rejection
+from lomara.protocol.box import (
+    MEMBER_ERROR_PREFIX,
+    Evaluation,
+    Extend,
+    Grant,
+    GrantedFrozen,
+    Receipt,
+    Rejection,
+)
 from lomara.protocol.clock import REAL_TIME_CLOCK, ClusterClock
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.gateways import split_gateway_address
@@ -320,9 +329,29 @@ class Lease:
         cache, download = None, ModelDownload(self.grant, self._transfer_body)
         if self.grant.patches is not None:
             cache = self._context.host.open_version_cache(self.grant, work)
-        if cache is not None:
+        if cache is not None or self.grant.frozen is not None:
             self.cached_download = download
+        if (frozen := self.grant.frozen) is not None:
+            transfer = partial(self._transfer_frozen_tensors, frozen, download)
+            await self._context.host.fetch_frozen_tensors(self.grant, transfer)
         await download.fetch_model(work, cache)
+
+    async def _transfer_frozen_tensors(
+        self, frozen: GrantedFrozen, download: ModelDownload, offset: int, consume: Consumer
+    ) -> None:
+        """Other leases wait for them too, so neither a suspension nor the deadline stops this."""
+        context, size = self._context, frozen.size - offset
+        download.byte_count += size
+        with Pacer(context.downlink, context.downlink.mbps, size, math.inf, context.clock) as pacer:
+            await context.transfers.download(
+                self._get_bulk_addresses,
+                self.grant.ticket,
+                consume,
+                pacer.acquire,
+                size,
+                offset=offset,
+                blobs=(frozen.digest,),
+            )
 
     async def _transfer_body(self, request: Download, size: int, consume: Consumer) -> None:
         context = self._context

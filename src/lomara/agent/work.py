@@ -1,12 +1,14 @@
 """The interface between the protocol client and the local work of a real or simulated box."""
 
-from collections.abc import Collection, Sequence
+from collections.abc import Awaitable, Callable, Collection, Sequence
 from dataclasses import dataclass, field
 from typing import Literal, Protocol
 
 from lomara.protocol.box import Grant, LeaseOutcome, Receipt, Rejection, Slices
 from lomara.protocol.clock import REAL_TIME_CLOCK
 
+# Passes the file of a grant's frozen tensors, from the given offset, to the consumer.
+FrozenTransfer = Callable[[int, Callable[[memoryview], object]], Awaitable[None]]
 ScalarsByTask = dict[str, dict[str, float]]
 # "vanished": the box stopped with the lease running, so no Release is sent.
 Outcome = LeaseOutcome | Literal["vanished"]
@@ -98,6 +100,10 @@ class BoxHost:
     def open_version_cache(self, grant: Grant, work: Work) -> VersionCache | None:
         """Called for a grant with `patches`. None: every lease downloads its whole model."""
         return None
+
+    async def fetch_frozen_tensors(self, grant: Grant, transfer: FrozenTransfer) -> None:
+        """Called for a grant with `frozen`, which needs FROZEN_TENSORS_FEATURE."""
+        raise WorkError("frozen_tensors")
 
     def record_refusal(self, grant: Grant, reason: str) -> None:
         pass

@@ -2,13 +2,18 @@
 
 from lomara.aggregator.context import IngestContext
 from lomara.aggregator.tickets import create_ticket
-from lomara.protocol.box import Grant, GrantedPatch
+from lomara.protocol.box import Grant, GrantedFrozen, GrantedPatch
 from lomara.protocol.link import GrantLeases, LeaseOrder
 from lomara.protocol.patches import VersionPatch
+from lomara.protocol.values import FrozenBlob
 
 
 def _describe_patch(patch: VersionPatch) -> GrantedPatch:
     return GrantedPatch(patch.base_digest, patch.blob.digest, patch.blob.size)
+
+
+def _describe_frozen(frozen: FrozenBlob) -> GrantedFrozen:
+    return GrantedFrozen(frozen.sha256, frozen.blob.digest, frozen.blob.size)
 
 
 def create_grant(
@@ -58,5 +63,6 @@ def create_grant(
         history_id=terms.history_id,
         discard_residual=lease.discard_residual,
         max_extension_seconds=lease.max_extension_seconds,
+        frozen=_describe_frozen(terms.frozen) if terms.frozen else None,
         patches=None if terms.patches is None else tuple(map(_describe_patch, terms.patches)),
     )

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import logging
 import time
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Sequence
 from dataclasses import dataclass
 from functools import partial
 from itertools import pairwise
@@ -31,10 +31,11 @@ from lomara.protocol.link import (
 from lomara.protocol.tasks import Member
 from lomara.protocol.tensors import Buffer, get_update_layout, parse_layout
 from lomara.protocol.tensors.declaration import record_orders
+from lomara.protocol.tensors.frozen import describe_whole_model
 from lomara.protocol.tensors.members import combine_member_tensors
 from lomara.protocol.tensors.normalization import list_statistic_names
 from lomara.protocol.tensors.quantizer import measure_quantized_size
-from lomara.protocol.values import Blob, get_blob_creation_time
+from lomara.protocol.values import Blob, FileInfo, get_blob_creation_time
 from lomara.runtime.concurrency import ByteLimiter
 from lomara.transport.messages import PrefetchModel
 
@@ -68,7 +69,8 @@ def _estimate_memory(order: AggregateRound) -> int:
         state_bytes = sum_bytes  # The first state has up to two moments, and no predecessor.
     if not order.optimizer_state and order.patch_bits:
         state_bytes += sum_bytes // 2  # Likewise for the residual.
-    return sum_bytes + 2 * (order.inputs.model.size + state_bytes)
+    frozen_bytes = order.frozen.blob.size if order.frozen else 0
+    return frozen_bytes + sum_bytes + 2 * (order.inputs.model.size + state_bytes)
 
 
 class RoundAggregator:
@@ -246,6 +248,7 @@ class RoundAggregator:
             for member in inputs.members:
                 member_models.append(await self._store_member_model(next_model, member, inputs))
         other_manifests = [await self._store(item, inputs.job) for item in manifests[1:]]
+        whole_models = await self._describe_whole_models(order, member_models or [model])
         phase_times.append(time.monotonic())
         if phase_times[-1] - phase_times[0] > SLOW_AGGREGATION_SECONDS:
             logger.info(
@@ -262,9 +265,23 @@ class RoundAggregator:
             manifest=manifest,
             optimizer_state=next_state,
             patch=patch_blob,
+            whole_models=whole_models,
             other_manifests=tuple(other_manifests),
             stored_base_versions=result.stored_base_versions,
         )
+
+    async def _describe_whole_models(
+        self, order: AggregateRound, models: Sequence[Blob]
+    ) -> tuple[FileInfo, ...]:
+        """A version's digest is that of the file that users pull, with the frozen tensors."""
+        if order.frozen is None:
+            return ()
+        threads, job_name, files = self._context.compute_threads, order.inputs.job, []
+        frozen = await self._load_model(order.frozen.blob, job_name)
+        for blob in models:
+            model = await self._load_model(blob, job_name)
+            files.append(await threads.run(describe_whole_model, model, frozen))
+        return tuple(files)
 
     async def _extract_bases(self, order: AggregateRound) -> dict[int, Statistics]:
         """Read the bases that the optimizer state lacks, with one model in memory at a time."""

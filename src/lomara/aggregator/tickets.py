@@ -54,6 +54,7 @@ class Ticket(Record):
     max_extension_seconds: float = 0.0  # By which the box may still extend `deadline`.
     patches: tuple[VersionPatch, ...] | None = None
     quantization: Quantization | None = None
+    frozen: Blob | None = None
 
     @property
     def expiry_time(self) -> float:
@@ -69,7 +70,9 @@ class Ticket(Record):
         return self.model.id, self.tasks
 
     def get_blob(self, digest: str) -> Blob:
-        """Return one of the blobs that the lease may download instead of its model."""
+        """Return one of the blobs that the lease may download besides its model."""
+        if self.frozen is not None and self.frozen.digest == digest:
+            return self.frozen
         for patch in self.patches or ():
             if patch.blob.digest == digest:
                 return patch.blob
@@ -109,6 +112,7 @@ def create_ticket(terms: LeaseTerms, lease: LeaseOrder, site: str) -> Ticket:
     ticket.max_extension_seconds = lease.max_extension_seconds
     ticket.patches = terms.patches
     ticket.quantization = terms.quantization
+    ticket.frozen = terms.frozen.blob if terms.frozen else None
     return ticket
 
 

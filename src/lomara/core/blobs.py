@@ -21,6 +21,13 @@ def is_referenceable(state: ClusterState, blob: Blob) -> bool:
     )
 
 
+def has_live_copies(state: ClusterState, blob_id: str) -> bool:
+    """Whether f+1 live nodes have the stored blob."""
+    live_nodes = {info.node for info in state.list_node_workers()}
+    copy_count = len(live_nodes & state.blobs[blob_id].copies.keys())
+    return copy_count >= state.copy_count and blob_id not in state.unreadable_blob_ids
+
+
 def advance_horizon(state: ClusterState, max_horizon: float | None) -> None:
     previous_horizon = state.blob_horizon
     horizon = state.time - state.clock.to_cluster_seconds(BLOB_HORIZON_SECONDS)

@@ -10,7 +10,7 @@ from lomara.protocol.identifiers import UNASSIGNED_TASK_ID
 from lomara.protocol.link import Report, Tagged, WorkerInfo
 from lomara.protocol.site_api import SiteRules
 from lomara.protocol.tasks import ModelInfo, TaskSpec
-from lomara.protocol.values import Blob
+from lomara.protocol.values import Blob, FileInfo
 
 TaskAction = Literal["pause", "resume", "cancel", "delete"]
 
@@ -163,6 +163,8 @@ class SubmitTask(Tagged):
     info: ModelInfo
     model: Blob
     task_id: str = UNASSIGNED_TASK_ID
+    frozen: Blob | None = None  # The frozen tensors, which `model` then lacks.
+    whole_model: FileInfo | None = None  # With them.
 
 
 class ChangeTask(Tagged):

@@ -307,6 +307,7 @@ class Job(Struct):
     evaluation_review_time: float | None = 0.0  # When those are recomputed. None: not by time.
     patches: list[StoredPatch] = []  # A chain, oldest first.
     mean_patch_count: float = INITIAL_PATCH_COUNT  # In its boxes' recent downloads.
+    frozen_bytes: int = 0  # What a box downloads once, besides download_bytes.
 
     reopening: Reopening | None = None  # The last one.
     # The remaining fields are those of a cluster with several cells.
@@ -434,6 +435,11 @@ class Task(Struct):
     panel: Panel = field(default_factory=Panel)
     is_released: bool = False  # A member of a merge family that other cells may have trained.
 
+    @property
+    def stored_size(self) -> int:
+        """The bytes of a version without its frozen tensors."""
+        return self.info.frozen.stored_size if self.info.frozen else self.versions[-1].size
+
     def find_version(self, number: int) -> Version | None:
         index = number - self.versions[0].number
         if 0 <= index < len(self.versions):
@@ -542,6 +548,7 @@ class ClusterState(Struct):
     # None from a restore until its history starts.
     recovered_positions: list[tuple[int, float]] | None = []
     restored_user_names: list[str] = []  # At the last restore, which lost later audit entries.
+    frozen_blob_ids: dict[str, str] = {}  # By get_frozen_key, while a task has that key.
     cell: int = ROOT_CELL
     peers: dict[int, Peer] = {}  # By cell.
     active_cells: tuple[int, ...] = ()  # In the root: the other cells that have had a site.

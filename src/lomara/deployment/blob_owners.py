@@ -3,6 +3,7 @@
 from collections.abc import Collection, Iterator
 
 from lomara.core.state import ClusterState, Task
+from lomara.core.tasks.frozen import get_frozen_blob_id
 
 
 def describe_blobs(state: ClusterState, blob_ids: Collection[str]) -> str:
@@ -20,6 +21,7 @@ def _list_task_blobs(state: ClusterState, task: Task) -> Iterator[tuple[str | No
     for version in (*task.kept_versions, *task.versions):
         yield version.model_id, f"version {version.number}"
         yield version.manifest_id, f"manifest {version.number}"
+    yield get_frozen_blob_id(state, task), "frozen tensors"
     if (job := state.jobs.get(task.job)) is None:
         return
     yield job.model_id, "the model in training"

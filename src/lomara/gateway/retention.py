@@ -22,32 +22,35 @@ class RetainedBlobs:
 
     def __init__(self, limit_bytes: int) -> None:
         self._limit_bytes = limit_bytes
-        self._end_times: dict[str, float] = {}  # Until when a lease needs each model, by blob ID.
+        self._end_times: dict[str, float] = {}  # Until when a lease needs each blob, by its ID.
         self._jobs: dict[str, _JobBlobs] = {}  # By name, the least recently used first.
 
     def record_ticket(self, ticket: Ticket, end_time: float) -> None:
-        model_id = ticket.model.id
-        self._end_times[model_id] = max(end_time, self._end_times.get(model_id, 0.0))
+        for blob in filter(None, (ticket.model, ticket.frozen)):
+            self._end_times[blob.id] = max(end_time, self._end_times.get(blob.id, 0.0))
 
     def record_model(self, ticket: Ticket, now: float) -> None:
         """Call once the ticket's model is cached. It replaces the job's earlier version."""
-        if ticket.patches is None:
+        if ticket.patches is None and ticket.frozen is None:
             return
         held = self._jobs.get(ticket.job)
         if held and held.task_ids == ticket.task_ids and held.version > ticket.base_version:
             return
         self._jobs.pop(ticket.job, None)
-        blobs = [ticket.model, *(patch.blob for patch in ticket.patches)]
+        blobs = [] if ticket.frozen is None else [ticket.frozen]
+        if ticket.patches is not None:
+            blobs += (ticket.model, *(patch.blob for patch in ticket.patches))
         self._jobs[ticket.job] = _JobBlobs(ticket.task_ids, ticket.base_version, blobs, now)
 
     def list_ids(self, now: float) -> list[str]:
         self._end_times = {key: value for key, value in self._end_times.items() if value > now}
-        blob_ids, free_bytes = list(self._end_times), self._limit_bytes
+        kept_ids: set[str] = set()  # Several jobs may have the same frozen tensors.
+        free_bytes = self._limit_bytes
         for name, job in reversed(list(self._jobs.items())):
-            size = sum(blob.size for blob in job.blobs)
+            size = sum(blob.size for blob in job.blobs if blob.id not in kept_ids)
             if size > free_bytes or job.use_time < now - _MAX_UNUSED_SECONDS:
                 del self._jobs[name]
             else:
                 free_bytes -= size
-                blob_ids += (blob.id for blob in job.blobs)
-        return blob_ids
+                kept_ids.update(blob.id for blob in job.blobs)
+        return list(kept_ids | self._end_times.keys())

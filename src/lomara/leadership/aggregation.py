@@ -11,6 +11,7 @@ from lomara.core.jobs.patches import plan_patch_bits
 from lomara.core.rounds.learning_rates import compute_recent_staleness, set_default_learning_rate
 from lomara.core.rounds.statistics import plan_statistics
 from lomara.core.state import ClusterState, Job, Round, Worker
+from lomara.core.tasks.frozen import find_job_frozen
 from lomara.core.tasks.privacy import compute_noise_deviation
 from lomara.leadership.credits import CreditLedger
 from lomara.leadership.manifests import encode_manifests
@@ -336,6 +337,7 @@ class AggregationDispatcher:
             variance_tensors=variance_tensors,
             noise_deviation=noise_deviation,
             statistics=statistics,
+            frozen=find_job_frozen(self._state, job),
             patch_bits=plan_patch_bits(self._state, job),
             has_unknown_variances=self._state.tasks[job.tasks[0]].info.has_unknown_statistics,
             tensor_orders=list_tensor_orders(self._state.tasks[name].spec for name in job.tasks),

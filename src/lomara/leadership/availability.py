@@ -33,7 +33,9 @@ def _find_refusal(job: Requirements, capacity: Capacity) -> Cause | None:
         return Cause("tenant", "tenant", "do not accept its tenant")
     if (condition := find_unmet_condition(capacity, spec)) is None:
         return None
-    setting = next((key for key in ("config", "tensor_order") if key in condition), "privacy")
+    setting = next(
+        (key for key in ("config", "tensor_order", "frozen_tensors") if key in condition), "privacy"
+    )
     rules = capacity.privacy
     if rules and spec.min_updates < rules.min_boxes:
         setting = (

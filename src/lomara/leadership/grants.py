@@ -15,6 +15,7 @@ from lomara.core.leases.lifecycle import get_lease_jobs
 from lomara.core.leases.slices import list_changed_slices
 from lomara.core.rounds.sealing import get_end_time
 from lomara.core.state import ClusterState, Lease, Worker
+from lomara.core.tasks.frozen import find_job_frozen
 from lomara.core.tasks.records import list_lease_records
 from lomara.core.updates.limits import create_limits
 from lomara.protocol.identifiers import FIRST_HISTORY_ID, UNASSIGNED_TASK_ID
@@ -29,7 +30,7 @@ from lomara.protocol.link import (
     SendSlices,
 )
 from lomara.protocol.tasks import RESIDUAL_ENCODINGS, Member, TaskSpec, list_tensor_orders
-from lomara.protocol.values import get_non_finite_marker
+from lomara.protocol.values import FrozenBlob, get_non_finite_marker
 
 # The largest max_sample_count, which applies to a task that sets none.
 MAX_BOUND = 10**15
@@ -60,6 +61,10 @@ def _get_due_time(state: ClusterState, lease: Lease) -> float:
 def _create_lease_limits(state: ClusterState, lease: Lease) -> UpdateLimits:
     specs = [record.spec for record in list_lease_records(state, lease)]
     return create_limits(state, get_lease_jobs(state, lease)[0], specs)
+
+
+def _find_lease_frozen(state: ClusterState, lease: Lease) -> FrozenBlob | None:
+    return find_job_frozen(state, get_lease_jobs(state, lease)[0])
 
 
 def _list_markers(specs: list[TaskSpec]) -> tuple[str, ...]:
@@ -111,6 +116,7 @@ def _create_terms(state: ClusterState, lease: Lease) -> LeaseTerms:
         min_updates=spec.min_updates,
         member_scalars={x.name: list_scalars([x]) for x in specs} if len(specs) > 1 else None,
         patches=list_lease_patches(state, get_lease_jobs(state, lease)[0], lease),
+        frozen=_find_lease_frozen(state, lease),
         max_sample_counts=limits if len(set(limits)) > 1 else (),
     )
 
@@ -204,6 +210,7 @@ class GrantWriter:
             or terms.history_id != state.history_id
             or terms.due_time != _get_due_time(state, lease)
             or terms.model != get_blob(state, lease.model_id)
+            or (terms.frozen and terms.frozen != _find_lease_frozen(state, lease))
         ):
             if len(self._terms) > len(state.jobs):
                 self._terms.clear()

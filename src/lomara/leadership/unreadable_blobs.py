@@ -6,6 +6,7 @@ from lomara.core.commands import PreemptLease, SetUnreadableBlobs
 from lomara.core.jobs.inputs import get_bundle_blob_id
 from lomara.core.leases.lifecycle import get_job_leases
 from lomara.core.state import ClusterState
+from lomara.core.tasks.frozen import get_frozen_blob_id
 from lomara.leadership.inventories import InventoryMonitor
 
 # Real seconds.
@@ -67,8 +68,9 @@ class UnreadableBlobMonitor:
         self._next_review_time = state.get_time_after(LEASE_REVIEW_INTERVAL_SECONDS)
         blob_ids, self._reviewed_blob_ids = self._reviewed_blob_ids, set(state.unreadable_blob_ids)
         for job in state.jobs.values():
-            lacks_bundle = get_bundle_blob_id(state, job) in blob_ids
+            frozen_id = get_frozen_blob_id(state, state.tasks[job.tasks[0]])
+            lacks_input = not blob_ids.isdisjoint((get_bundle_blob_id(state, job), frozen_id))
             for lease in get_job_leases(state, job):
-                is_blocked = lacks_bundle or lease.model_id in blob_ids
+                is_blocked = lacks_input or lease.model_id in blob_ids
                 if is_blocked and lease.running and lease.is_interruptible:
                     yield PreemptLease(lease.id)

@@ -50,6 +50,7 @@ CONFIG_LISTS_FEATURE = "config_lists"
 CLIPPING_FEATURE = "clipping"
 TENSOR_ORDER_FEATURE = "tensor_order"
 QUANTIZED_FEATURE = "quantized"
+FROZEN_TENSORS_FEATURE = "frozen_tensors"
 EXTENSION_FEATURE = "extension"  # The box may send Extend.
 
 
@@ -114,7 +115,7 @@ class Release(Message, tag="release", forbid_unknown_fields=True, omit_defaults=
     download_seconds: NonNegativeFloat = 0.0
     train_seconds: NonNegativeFloat = 0.0
     upload_seconds: NonNegativeFloat = 0.0
-    # Only for a grant with `patches`, and from a box that has a cache.
+    # Only for a grant with `patches` or `frozen`, and from a box that has a cache.
     download_bytes: NonNegativeInt | None = None
     patch_count: NonNegativeInt = 0  # Of the patches that gave the base model.
     upload_bytes: NonNegativeInt | None = None  # Only for a grant with `quantization`.
@@ -192,6 +193,14 @@ class GrantedPatch(Struct, gc=False):
     size: int
 
 
+class GrantedFrozen(Struct, gc=False):
+    """The file of the tensors for which the base model has empty placeholders."""
+
+    sha256: str
+    digest: str
+    size: int
+
+
 class Grant(Message, tag="grant"):
     """A lease. It may be delivered twice; a box ignores a lease ID that it has seen."""
 
@@ -236,6 +245,7 @@ class Grant(Message, tag="grant"):
     # The chain that ends with the base model. If not None, later grants may patch this model.
     patches: tuple[GrantedPatch, ...] | None = None
     quantization: Quantization | None = None  # With the `quantized` encoding.
+    frozen: GrantedFrozen | None = None
 
     @property
     def bundle(self) -> str | None:

@@ -6,6 +6,7 @@ from itertools import product
 from lomara.protocol.box import (
     CLIPPING_FEATURE,
     CONFIG_LISTS_FEATURE,
+    FROZEN_TENSORS_FEATURE,
     QUANTIZED_FEATURE,
     TENSOR_ORDER_FEATURE,
     Capacity,
@@ -57,6 +58,8 @@ def find_unmet_condition(capacity: Capacity, spec: TaskSpec) -> str | None:
         return "their agent is too old for `tensor_order`"
     if spec.encoding == "quantized" and QUANTIZED_FEATURE not in capacity.features:
         return 'their agent is too old for encoding = "quantized"'
+    if spec.frozen_tensors and FROZEN_TENSORS_FEATURE not in capacity.features:
+        return "their agent is too old for `frozen_tensors`"
     return None
 
 

@@ -7,6 +7,7 @@ from lomara.protocol.tasks import ModelInfo, TaskSpec
 TENSOR_ORDER_ERROR = "tensor_order"
 INVALID_TENSOR_ORDER_ERROR = "invalid_tensor_order"
 TENSOR_NAMES_ERROR = "tensor_names"
+FROZEN_TENSOR_ERROR = "frozen_tensor_changed"
 # What a private task and an earlier release's agent report instead of TENSOR_ORDER_ERROR, and what
 # NumPy and PyTorch raise if a position that was taken from the keys has another shape.
 _UNSPECIFIC_ERRORS = ("trainer_failed", "LomaraError", "ValueError", "RuntimeError")
@@ -27,6 +28,9 @@ def list_error_advice(
         TENSOR_NAMES_ERROR: "the trainer's tensor names are not the model's, often because of a "
         "prefix such as `module.` of DataParallel or `_orig_mod.` of torch.compile; submit and "
         "return the state_dict of the same unwrapped network",
+        FROZEN_TENSOR_ERROR: "the trainer changed a tensor that `frozen_tensors` matches; set its "
+        "requires_grad to False and keep its BatchNorm layers in eval mode, or submit a task "
+        "whose patterns leave it out",
         "no_evaluation": "the trainer has no `evaluate`, or it returns no scalar that the task "
         "and the site's policy allow; correct that, or set evaluation_box_count=0",
         "timeout": "`evaluate` outlasted its lease; if it does not hang, raise round_seconds",

@@ -36,7 +36,7 @@ from lomara.protocol.tasks import (
     TensorOrders,
     TrainerConfig,
 )
-from lomara.protocol.values import Blob, Digest, LeaseId, Record
+from lomara.protocol.values import Blob, Digest, FileInfo, FrozenBlob, LeaseId, Record
 
 LINK_PATH = "/v1/internal/link"
 # In the refusal of a coordinator that has a quorum, while that quorum replaces its leader.
@@ -210,6 +210,7 @@ class RoundAggregated(Tagged, tag="RoundMerged"):
     # The versions whose statistics are in optimizer_state. None: the model has no statistics.
     stored_base_versions: tuple[int, ...] | None = None
     patch: Blob | None = None  # From the job's previous model to `model`.
+    whole_models: tuple[FileInfo, ...] = ()  # One per member, if they have frozen tensors.
 
 
 class JobComposed(Tagged):
@@ -335,6 +336,7 @@ class LeaseTerms(Record):
     # The chain that ends with `model`. None: no later version will be a patch of it.
     patches: tuple[VersionPatch, ...] | None = None
     quantization: Quantization | None = None
+    frozen: FrozenBlob | None = None
 
 
 class LeaseOrder(Record):
@@ -502,6 +504,7 @@ class AggregateRound(Tagged, tag="MergeRound"):
     has_unknown_variances: bool = False  # Any vector may be one.
     tensor_orders: TensorOrders | None = None  # To record in the next model's metadata.
     patch_bits: float | None = None  # For each parameter of the patch. None: round nothing.
+    frozen: FrozenBlob | None = None
 
 
 class ComposeJob(Tagged):

@@ -24,6 +24,7 @@ FIXED_KEYS = (
     "head_tensors",
     "merge_tenants",
     "variance_tensors",
+    "frozen_tensors",
 )
 
 

@@ -106,6 +106,8 @@ class TaskSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     tensor_order: Annotated[tuple[str, ...], Meta(min_length=1)] | None = None
     # Of a `quantized` update of mean weight. None: it follows the number of updates in a round.
     bits_per_parameter: Annotated[float, Meta(ge=0.01, le=16)] | None = None
+    # fnmatch patterns of the tensors that no trainer changes. One with `!` makes an exception.
+    frozen_tensors: tuple[str, ...] = ()
 
     def __post_init__(self) -> None:
         if self.bits_per_parameter is not None and self.encoding != "quantized":
@@ -180,6 +182,14 @@ class QuantizedSize(Record):
         return self.fixed_bytes + math.ceil(self.value_count * bits_per_parameter / 8)
 
 
+class FrozenInfo(Record):
+    """How a task's frozen_tensors divide its model."""
+
+    sha256: str  # Of the file of the frozen tensors.
+    size: int  # Of that file.
+    stored_size: int  # Of version 0 without them.
+
+
 class ModelInfo(Record):
     """Facts about an initial model and its task, computed once at submission."""
 
@@ -207,6 +217,7 @@ class ModelInfo(Record):
     earlier_digests: tuple[str, ...] = ()
     quantized_size: QuantizedSize | None = None  # With any encoding. None from an earlier release.
     trunk_quantized_size: QuantizedSize | None = None
+    frozen: FrozenInfo | None = None  # The sizes, the count and the norm omit those tensors.
 
 
 class Member(Struct, frozen=True):

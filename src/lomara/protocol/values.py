@@ -44,6 +44,20 @@ class Blob(Record):
     nodes: list[str]
 
 
+class FileInfo(Record):
+    """A file that no node stores: a version together with its task's frozen tensors."""
+
+    digest: str
+    size: int
+
+
+class FrozenBlob(Record):
+    """The file of a task's frozen tensors."""
+
+    blob: Blob
+    sha256: str
+
+
 def get_non_finite_marker(name: str) -> str:
     """Return the scalar name that a box reports instead of `name` if its value is not finite."""
     return f"not_finite.{name}"[:64]

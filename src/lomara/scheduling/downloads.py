@@ -18,13 +18,19 @@ class DownloadEstimates:
     def __init__(self, job: Job) -> None:
         self.held_versions: dict[str, int] = {}  # By box name.
         self._model_megabits = job.download_bytes * MEGABITS_PER_BYTE
+        self._frozen_megabits = job.frozen_bytes * MEGABITS_PER_BYTE
+        # A lease plans at most this for them. Their download continues after it has ended.
+        time_limit = (job.spec.max_staleness + 1) * job.spec.round_seconds
+        self._max_frozen_seconds = max(0.0, time_limit - job.spec.train_seconds) / 4
         self._megabits_by_version: dict[int, float] = {}  # From each version to the latest.
 
-    def get_megabits(self, box_name: str) -> float:
-        version = self.held_versions.get(box_name)
-        if version is None:
-            return self._model_megabits
-        return self._megabits_by_version.get(version, self._model_megabits)
+    def estimate_seconds(self, box_name: str, downlink_mbps: float) -> float:
+        if (version := self.held_versions.get(box_name)) is not None:
+            return self._megabits_by_version.get(version, self._model_megabits) / downlink_mbps
+        seconds = self._model_megabits / downlink_mbps
+        if self._frozen_megabits:
+            seconds += min(self._frozen_megabits / downlink_mbps, self._max_frozen_seconds)
+        return seconds
 
     def update_chain(self, state: ClusterState, job: Job) -> None:
         if not has_patches(job.spec.encoding):
@@ -44,10 +50,13 @@ class DownloadEstimates:
         version = lease.base_versions[0]
         held_version = self.held_versions.get(lease.box)
         is_complete = release.outcome in ("uploaded", "evaluated")
-        is_hit = release.download_bytes * MEGABITS_PER_BYTE < self._model_megabits
+        megabits = release.download_bytes * MEGABITS_PER_BYTE
+        is_hit = megabits < self._model_megabits + self._frozen_megabits / 2
         # No patch leads from a version beyond the chain, or to an earlier one.
-        is_miss_expected = held_version is not None and (
-            held_version not in self._megabits_by_version or held_version > version
+        is_miss_expected = (
+            held_version is not None
+            and not self._frozen_megabits
+            and (held_version not in self._megabits_by_version or held_version > version)
         )
         if release.patch_count or (is_complete and (is_hit or is_miss_expected)):
             self.held_versions[lease.box] = max(version, held_version or 0)

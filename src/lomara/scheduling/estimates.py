@@ -15,7 +15,7 @@ from lomara.scheduling.requirements import MEGABITS_PER_BYTE
 
 def estimate_fixed_seconds(box: BoxState, job: JobState, work_fraction: float) -> float:
     """Return the time of the download and the training, which no uplink slice changes."""
-    download_seconds = job.downloads.get_megabits(box.box.name) / box.capacity.downlink_mbps
+    download_seconds = job.downloads.estimate_seconds(box.box.name, box.capacity.downlink_mbps)
     return download_seconds + job.train_seconds * box.slowdown * work_fraction
 
 

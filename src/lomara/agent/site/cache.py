@@ -8,6 +8,7 @@ import logging
 import os
 import shutil
 import time
+from collections import Counter
 from pathlib import Path
 
 logger = logging.getLogger(__name__)
@@ -21,6 +22,20 @@ class FileCache:
     def __init__(self, root: Path) -> None:
         self.root = root
         self.limit_bytes = 0
+        self._pin_counts: Counter[str] = Counter()  # By the name of a directory that is in use.
+
+    def pin_directory(self, directory: Path) -> None:
+        """Create `directory`, and keep its files until unpin_directory."""
+        self._pin_counts[directory.name] += 1
+        self._create_directory(directory)
+
+    def unpin_directory(self, directory: Path) -> None:
+        self._pin_counts -= Counter([directory.name])
+        self.evict_files()
+
+    def _create_directory(self, directory: Path) -> None:
+        self.root.mkdir(mode=0o700, exist_ok=True)
+        directory.mkdir(mode=0o700, exist_ok=True)
 
     def evict_files(self, min_free_bytes: int = 0) -> None:
         """Stay within limit_bytes, and leave min_free_bytes of the disk if the files can."""
@@ -31,6 +46,8 @@ class FileCache:
                 free_bytes = shutil.disk_usage(self.root).free
                 excess_bytes = max(excess_bytes, min_free_bytes - free_bytes)
             for path, status in sorted(statuses.items(), key=lambda item: item[1].st_mtime):
+                if path.parent.name in self._pin_counts:
+                    continue
                 if excess_bytes > 0 or status.st_mtime < time.time() - _MAX_UNUSED_SECONDS:
                     path.unlink()
                     excess_bytes -= status.st_size
@@ -42,8 +59,7 @@ class FileCache:
     def add_file(self, source: Path, path: Path) -> None:
         """Give `source` the second name `path`, unless it alone exceeds limit_bytes."""
         if source.stat().st_size <= self.limit_bytes:
-            self.root.mkdir(mode=0o700, exist_ok=True)
-            path.parent.mkdir(mode=0o700, exist_ok=True)
+            self._create_directory(path.parent)
             link_file(source, path)
             os.utime(path)
             self.evict_files()

@@ -9,12 +9,13 @@ from lomara.agent.box import Box
 from lomara.agent.connector import Connector
 from lomara.agent.site.availability import Availability
 from lomara.agent.site.egress import EgressLog
+from lomara.agent.site.frozen import FrozenFiles, get_frozen_path
 from lomara.agent.site.policy import TIMINGS_SCALAR, Policy
 from lomara.agent.site.pool import TrainerPool
 from lomara.agent.site.programs import Programs
 from lomara.agent.site.storage import StateDirectory
 from lomara.agent.site.work import TaskHistory, TrainerWork
-from lomara.agent.work import BoxHost, Outcome, Update, VersionCache, Work
+from lomara.agent.work import BoxHost, FrozenTransfer, Outcome, Update, VersionCache, Work
 from lomara.protocol.box import Capacity, Grant, Receipt, Rejection, Slices
 from lomara.protocol.uplink import divide_uplink
 from lomara.protocol.values import BundleDigest, Name
@@ -32,6 +33,7 @@ class SiteHost(BoxHost):
         self.policy_error: str | None = None  # Why the policy file cannot be applied now.
         self._pool = TrainerPool(state.log_directory)
         self._programs = Programs(state)
+        self._frozen_files = FrozenFiles(state.cache)
         self.availability = Availability(self._pool, self._programs)
         self._task_histories: dict[tuple[str, ...], TaskHistory] = {}
         self._slices: dict[str, tuple[Grant, float]] = {}  # Each lease's present Mbps, by its ID.
@@ -57,6 +59,7 @@ class SiteHost(BoxHost):
 
     async def close(self) -> None:
         self._programs.bundle_cache.close()
+        await self._frozen_files.close()
         await self.availability.close()
         await self._pool.close()
 
@@ -81,6 +84,9 @@ class SiteHost(BoxHost):
         ):
             return "bundle"
         required_bytes = _DISK_BYTES_PER_MODEL_BYTE * grant.model_size
+        frozen_path = get_frozen_path(self.state.cache, grant)
+        if grant.frozen and frozen_path and not frozen_path.exists():
+            required_bytes += grant.frozen.size
         if shutil.disk_usage(self.state.path).free >= required_bytes:
             return None
         self.state.cache.evict_files(min_free_bytes=required_bytes)
@@ -103,6 +109,11 @@ class SiteHost(BoxHost):
     def open_version_cache(self, grant: Grant, work: Work) -> VersionCache:
         assert isinstance(work, TrainerWork)
         return work.version_cache
+
+    async def fetch_frozen_tensors(self, grant: Grant, transfer: FrozenTransfer) -> None:
+        path = get_frozen_path(self.state.cache, grant)
+        assert path is not None and grant.frozen is not None
+        await self._frozen_files.fetch_file(path, grant.frozen, transfer)
 
     def _get_upload_mbps(self, grant: Grant) -> float:
         """Return the lease's rate if all of the box's running leases upload at once."""

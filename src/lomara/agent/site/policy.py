@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from lomara.protocol.box import (
     CLIPPING_FEATURE,
     CONFIG_LISTS_FEATURE,
+    FROZEN_TENSORS_FEATURE,
     QUANTIZED_FEATURE,
     TENSOR_ORDER_FEATURE,
     Capacity,
@@ -170,6 +171,7 @@ class Policy(_Table):
                 CLIPPING_FEATURE,
                 TENSOR_ORDER_FEATURE,
                 QUANTIZED_FEATURE,
+                FROZEN_TENSORS_FEATURE,
             ),
             privacy=self.privacy,
             bundles=self.bundles.list_keys() if self.bundles else (),

@@ -15,6 +15,7 @@ from pathlib import Path
 import msgspec
 
 from lomara.agent.site.bundles import BundleCache
+from lomara.agent.site.frozen import get_frozen_path
 from lomara.agent.site.mounts import Access, plan_file_system
 from lomara.agent.site.policy import BundlePolicy, Policy, TrainerPolicy, encode_settings
 from lomara.agent.site.sandbox import (
@@ -95,6 +96,8 @@ class Programs:
         data_path = policy.datasets[grant.dataset].path
         hidden_paths = [item.path for item in policy.datasets.values() if item.path]
         read_paths = [trainer.directory, *filter(None, [data_path])]
+        if frozen_path := get_frozen_path(self._state.cache, grant):
+            read_paths.append(str(frozen_path.parent))
         sandbox = await self._create_sandbox(rules, hidden_paths, read_paths, directories)
         return Program(log_name, trainer, sandbox, by_task, settings), directories
 

@@ -8,6 +8,7 @@ from dataclasses import dataclass
 from typing import TypeVar
 
 from lomara.agent.lease import add_non_finite_markers, select_scalars
+from lomara.agent.site.frozen import get_frozen_path
 from lomara.agent.site.policy import AFFINITY_SCALAR, TIMINGS_SCALAR, Policy
 from lomara.agent.site.pool import TrainerPool
 from lomara.agent.site.programs import Programs
@@ -88,6 +89,9 @@ class TrainerWork:
         self._residual_path = self._files.residual_path  # The one that the update carries.
         self._model_path = self._files.directory / MODEL_FILE_NAME
         self.version_cache = VersionFiles(state.cache, grant, self._model_path)
+        self._cache, self._frozen_path = state.cache, get_frozen_path(state.cache, grant)
+        if self._frozen_path is not None:
+            self._cache.pin_directory(self._frozen_path.parent)
         self._has_process = False
         self._has_slow_import = False
         # Fetching and importing the code overlap the model's download.
@@ -153,6 +157,8 @@ class TrainerWork:
             self._acquisition.exception()  # The lease may have ended before it awaited this.
         self._release_process()
         self._files.close(is_acknowledged)
+        if self._frozen_path is not None:
+            self._cache.unpin_directory(self._frozen_path.parent)
 
     async def _acquire_process(self) -> None:
         grant = self._grant
@@ -246,6 +252,7 @@ class TrainerWork:
             train=train,
             measure_affinity=self._measure_affinity,
             buffer_tensors=grant.buffer_tensors,
+            frozen_path=None if self._frozen_path is None else str(self._frozen_path),
         )
 
     def _check_header(self) -> None:

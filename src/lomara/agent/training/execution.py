@@ -14,6 +14,7 @@ from typing import TypeVar
 import msgspec
 import numpy as np
 
+from lomara.agent.training.frozen import FrozenTensors
 from lomara.agent.training.loading import Trainer, is_forked_child
 from lomara.agent.training.messages import (
     MODEL_FILE_NAME,
@@ -61,6 +62,7 @@ class Execution:
         self._member_error: Exception | None = None  # The first one.
         self._directory = Path(request.lease_directory)
         self._base = map_file(self._directory / MODEL_FILE_NAME)
+        self._frozen = FrozenTensors(request.frozen_path)
         self._trunk_names = tuple(
             name
             for name in parse_layout(self._base).tensors
@@ -80,7 +82,7 @@ class Execution:
         from lomara.protocol.tensors.state_dict_loads import check_state_dict_loads
 
         bases = [
-            arrange_tensors(self._load_stored_tensors(task), naming)
+            arrange_tensors(self._load_stored_tensors(task) | self._frozen.tensors, naming)
             for task, naming in self._namings.items()
         ]
         with check_state_dict_loads(bases):
@@ -112,14 +114,15 @@ class Execution:
         """Return a fresh copy of each member's base version. They share their trunk arrays."""
         members = self._request.members
         tensors = view_tensors(map_file(self._directory / MODEL_FILE_NAME))
-        models = {}
+        frozen, models = self._frozen.load_trainer_tensors(), {}
         for member in members:
-            stored = select_member_tensors(tensors, member, members)
+            stored = select_member_tensors(tensors, member, members) | frozen
             models[member.task] = Model.from_stored(stored, self._namings[member.task])
         return models
 
     def _convert_model(self, task: str, trained: Tensors) -> dict[str, Array]:
-        return convert_trained_model(trained, self._load_stored_tensors(task), self._namings[task])
+        stored, naming = self._load_stored_tensors(task), self._namings[task]
+        return convert_trained_model(trained, stored, naming, self._frozen)
 
     def _run_members(self, run_member: Callable[[TaskContext], int]) -> dict[str, int]:
         """Return the sample counts from run_member. A member that fails has no samples.

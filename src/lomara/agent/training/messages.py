@@ -37,6 +37,7 @@ class WorkRequest(Struct, kw_only=True):
     buffer_tensors: tuple[str, ...]
     tensor_orders: TensorOrders = {}
     quantization: Quantization | None = None
+    frozen_path: str | None = None  # The tensors for which the model has placeholders.
 
 
 class UpdateSummary(Struct):

@@ -2,6 +2,7 @@
 
 from collections.abc import Collection, Mapping
 
+from lomara.agent.training.frozen import FrozenTensors
 from lomara.agent.training.messages import WorkRequest
 from lomara.agent.work import WorkError
 from lomara.protocol.error_advice import INVALID_TENSOR_ORDER_ERROR, TENSOR_NAMES_ERROR
@@ -32,17 +33,17 @@ def read_task_naming(layout: Layout, member: Member, request: WorkRequest) -> Te
 
 
 def convert_trained_model(
-    trained: Tensors, stored: Mapping[str, Array], naming: TensorNaming
+    trained: Tensors, stored: Mapping[str, Array], naming: TensorNaming, frozen: FrozenTensors
 ) -> dict[str, Array]:
-    """Return the trained arrays without tied names. `stored` has those of the base version."""
+    """Return the trained arrays as they are stored. `stored` has those of the base version."""
     try:
         arrays = convert_tensors(trained)
         _check_renamed_tensors(arrays, naming)
         untied = drop_tied_tensors(arrays, naming)
     except LomaraError as error:
         raise WorkError("invalid_tensors") from error
-    check_trained_names(arrange_tensors(stored, naming), arrays)
-    return untied
+    check_trained_names(arrange_tensors({**stored, **frozen.tensors}, naming), arrays)
+    return frozen.restore_placeholders(untied)
 
 
 def arrange_tensors(stored: Mapping[str, Array], naming: TensorNaming) -> dict[str, Array]:

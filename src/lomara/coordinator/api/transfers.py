@@ -5,10 +5,11 @@ writes and the passes over a whole model.
 """
 
 import asyncio
+import hashlib
 import logging
 import mmap
 import tempfile
-from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Iterator
+from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Iterable, Iterator
 from contextlib import aclosing, asynccontextmanager, contextmanager, suppress
 from pathlib import Path
 from typing import IO, Any
@@ -32,17 +33,25 @@ from lomara.coordinator.api.requests import (
     get_body_size,
     parse_start_time,
 )
+from lomara.coordinator.api.whole_models import join_model_parts
 from lomara.core.commands import AddBundle, SubmitTask
 from lomara.protocol import api, bundles
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.link import WorkerInfo
 from lomara.protocol.routes import DOWNLOAD_BLOB, PUSH_BUNDLE, Route
 from lomara.protocol.spec_encoding import convert_to_table
-from lomara.protocol.tasks import TaskSpec
-from lomara.protocol.tensors import MAX_MODEL_BYTES, compute_digest, create_hasher, describe_model
+from lomara.protocol.tasks import FrozenInfo, TaskSpec
+from lomara.protocol.tensors import (
+    MAX_MODEL_BYTES,
+    Layout,
+    compute_digest,
+    create_hasher,
+    describe_model,
+)
 from lomara.protocol.tensors.declaration import create_initial_metadata
+from lomara.protocol.tensors.frozen import create_whole_layout, iterate_file_parts, plan_model_parts
 from lomara.protocol.tensors.layout import parse_layout, replace_metadata
-from lomara.protocol.values import Blob
+from lomara.protocol.values import Blob, FileInfo, get_blob_creation_time
 from lomara.security.identity import Identity
 from lomara.storage.disk_threads import DiskThreads
 from lomara.storage.peers import BlobPeers, ResponseTimeouts, create_blob
@@ -108,7 +117,8 @@ class BlobTransfers:
         operation = blob_operations.submit_task.__name__
         body = msgspec.json.encode(msgspec.structs.replace(command, spec=convert_to_table(spec)))
         # Each attempt stores the model under another blob ID, so the body does not identify it.
-        request_id = compute_request_id(request, identity, operation, spec, command.model.digest)
+        digest = (command.whole_model or command.model).digest
+        request_id = compute_request_id(request, identity, operation, spec, digest)
         start_time = parse_start_time(request)
         envelope = Envelope(operation, identity, {"task": spec.name}, body, request_id, start_time)
         return await self._forwarder.call_leader(envelope, request[ARRIVAL_TIME_KEY])
@@ -119,7 +129,9 @@ class BlobTransfers:
         """Store the submitted bytes, unless the metadata must record an order or the ties."""
         layout = await asyncio.to_thread(parse_layout, model)
         metadata = await asyncio.to_thread(create_initial_metadata, layout, spec.tensor_order)
-        if metadata.entries == layout.metadata:
+        if spec.frozen_tensors:
+            command = await self._store_model_parts(identity, spec, model, metadata.entries)
+        elif metadata.entries == layout.metadata:
             command = await self._store_model(identity, spec, model)
         else:
             async with self._spool_model(_read_with_metadata(model, metadata.entries)) as changed:
@@ -127,10 +139,41 @@ class BlobTransfers:
         command.info.warnings += tuple(metadata.warnings)
         return command
 
-    async def _store_model(
-        self, identity: Identity | None, spec: TaskSpec, model: mmap.mmap
+    async def _store_model_parts(
+        self, identity: Identity | None, spec: TaskSpec, model: mmap.mmap, metadata: dict[str, str]
     ) -> SubmitTask:
-        info = await asyncio.to_thread(describe_model, model, spec)
+        """Store the frozen tensors and the rest as two blobs."""
+        layout = parse_layout(model)
+        parts = await asyncio.to_thread(plan_model_parts, layout, metadata, spec.frozen_tensors)
+        async with (
+            self._spool_model(_read_file(create_whole_layout(parts), model)) as whole,
+            self._spool_model(_read_file(parts.stored, model)) as stored,
+            self._spool_model(_read_file(parts.frozen, model)) as frozen,
+        ):
+            command = await self._store_model(identity, spec, stored, whole)
+            sha256 = (await asyncio.to_thread(hashlib.sha256, frozen)).hexdigest()
+            command.info.frozen = FrozenInfo(sha256, len(frozen), len(stored))
+            digest = await asyncio.to_thread(compute_digest, whole)
+            command.whole_model = FileInfo(digest, len(whole))
+            # The first blob must stay referenceable while the second is stored.
+            blob_time = get_blob_creation_time(command.model.id)
+            holder = asyncio.create_task(self._hold_horizon(identity, spec.tenant, blob_time))
+            try:
+                with memoryview(frozen) as view:
+                    owner = {"tenant": spec.tenant}
+                    command.frozen = await self._store_blob(identity, owner, view, sha256)
+            finally:
+                holder.cancel()
+        return command
+
+    async def _store_model(
+        self,
+        identity: Identity | None,
+        spec: TaskSpec,
+        model: mmap.mmap,
+        whole_model: mmap.mmap | None = None,
+    ) -> SubmitTask:
+        info = await asyncio.to_thread(describe_model, model, spec, whole_model)
         if spec.privacy is not None:
             info.privacy = await asyncio.to_thread(plan_budget, spec.privacy, spec.max_versions)
         with memoryview(model) as view:
@@ -235,14 +278,18 @@ class BlobTransfers:
         envelope = await create_envelope(request, route, identity)
         with self._downloads.admit_transfer(identity):
             location = msgspec.json.decode(await self._locate_blob(envelope), type=BlobLocation)
-            response = web.StreamResponse(headers={api.DIGEST_HEADER: location.blob.digest})
+            file = location.whole_model or location.blob
+            response = web.StreamResponse(headers={api.DIGEST_HEADER: file.digest})
             if location.version is not None:
                 response.headers[api.VERSION_HEADER] = str(location.version)
-            remaining_bytes = response.content_length = location.blob.size
+            remaining_bytes = response.content_length = file.size
             if route.response is not bytes:
                 response.content_type = "application/json"
+            chunks = self._read_blob(location)
+            if location.frozen is not None:
+                chunks = join_model_parts(chunks, self._read_blob(location.frozen))
             try:
-                async with aclosing(self._read_blob(location)) as chunks:
+                async with aclosing(chunks):
                     async for chunk in chunks:
                         remaining_bytes -= len(chunk)
                         # The leader has just admitted the first chunk, and also admits the last.
@@ -343,10 +390,22 @@ async def _read_chunks(request: web.Request) -> AsyncIterator[bytes]:
 
 
 async def _read_with_metadata(model: mmap.mmap, metadata: dict[str, str]) -> AsyncIterator[bytes]:
-    header, data = await asyncio.to_thread(replace_metadata, model, metadata)
-    yield header
-    for offset in range(0, len(data), CHUNK_BYTES):
-        yield await asyncio.to_thread(bytes, data[offset : offset + CHUNK_BYTES])
+    async for chunk in _read_parts(await asyncio.to_thread(replace_metadata, model, metadata)):
+        yield chunk
+
+
+async def _read_file(layout: Layout, model: mmap.mmap) -> AsyncIterator[bytes]:
+    """Yield a file of `layout` with the tensors of `model`."""
+    async for chunk in _read_parts(
+        await asyncio.to_thread(list, iterate_file_parts(layout, model))
+    ):
+        yield chunk
+
+
+async def _read_parts(parts: Iterable[bytes | memoryview]) -> AsyncIterator[bytes]:
+    for part in parts:
+        for offset in range(0, len(part), CHUNK_BYTES):
+            yield await asyncio.to_thread(bytes, part[offset : offset + CHUNK_BYTES])
 
 
 async def _read_spec(request: web.Request) -> TaskSpec:

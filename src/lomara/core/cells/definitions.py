@@ -10,6 +10,7 @@ from lomara.core.jobs.demand import get_latest_version
 from lomara.core.jobs.families import is_withheld
 from lomara.core.jobs.inputs import find_unreadable_inputs
 from lomara.core.state import ClusterState, Job, Task
+from lomara.core.tasks.frozen import get_frozen_blob_id
 
 
 def send_definitions(
@@ -24,7 +25,7 @@ def send_definitions(
     send_message(state, state.active_cells, JobsChanged(definitions, deleted_tasks), blob_ids)
 
 
-def _define_task(task: Task) -> TaskDefinition:
+def _define_task(state: ClusterState, task: Task) -> TaskDefinition:
     model_id = task.versions[-1].model_id
     assert model_id is not None
     return TaskDefinition(
@@ -35,13 +36,15 @@ def _define_task(task: Task) -> TaskDefinition:
         submit_time=task.submit_time,
         pending_changes=task.pending_changes,
         model_id=model_id,
+        frozen_id=get_frozen_blob_id(state, task),
     )
 
 
 def _define_job(state: ClusterState, job: Job) -> JobDefinition:
-    tasks = [_define_task(state.tasks[name]) for name in job.tasks]
+    tasks = [_define_task(state, state.tasks[name]) for name in job.tasks]
     blob_ids = dict.fromkeys(filter(None, (job.model_id, *(task.model_id for task in tasks))))
     blob_ids |= dict.fromkeys(patch.blob_id for patch in job.patches)
+    blob_ids |= dict.fromkeys(task.frozen_id for task in tasks if task.frozen_id)
     has_unreadable_inputs = bool(find_unreadable_inputs(state, job))
     return JobDefinition(
         revision=job.revision,

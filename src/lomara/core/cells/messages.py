@@ -45,6 +45,7 @@ class TaskDefinition(Record):
     submit_time: float
     pending_changes: list[TaskChange]
     model_id: str  # Of its latest version.
+    frozen_id: str | None = None  # The blob of its frozen tensors.
 
 
 class JobDefinition(Record):

@@ -31,6 +31,7 @@ from lomara.core.rounds.sealing import (
 from lomara.core.state import ClusterState, Job, Task, Version
 from lomara.core.tasks.administration import remove_task
 from lomara.core.tasks.changes import adopt_specs
+from lomara.core.tasks.frozen import get_frozen_key, set_frozen_blob
 from lomara.core.tasks.retention import apply_retention
 from lomara.protocol.merge_patches import is_same_spec
 from lomara.protocol.tasks import TaskSpec
@@ -49,6 +50,11 @@ def apply_definitions(context: Context, message: JobsChanged, time_offset: float
     for name in message.deleted_tasks:
         remove_task(context, state.tasks[name])
     for name, definition in message.jobs.items():
+        for item in definition.tasks:
+            if item.frozen_id and item.info.frozen:
+                retain_blob(state, item.frozen_id)
+                key = get_frozen_key(item.spec.tenant, item.info.frozen.sha256)
+                set_frozen_blob(context, key, item.frozen_id)
         job = state.jobs.get(name) or _create_replica(context, definition, time_offset)
         _follow_definition(context, job, definition, time_offset)
     for blob_id in blob_ids:

@@ -101,7 +101,7 @@ def is_available(state: ClusterState, task: Task, box: Box, failed_boxes: Collec
 def _compute_min_downlink(task: Task) -> float:
     """Return the Mbit/s at which the download alone takes the longest time that a lease has."""
     max_seconds = (task.spec.max_staleness + 1) * task.spec.round_seconds
-    return task.versions[-1].size / BYTES_PER_MEGABIT / max_seconds
+    return task.stored_size / BYTES_PER_MEGABIT / max_seconds
 
 
 def _hash_name(task: Task, name: str) -> bytes:

@@ -101,7 +101,8 @@ def create_job(state: ClusterState, task_names: Sequence[str]) -> Job:
     tasks = [state.tasks[name] for name in task_names]
     spec = create_job_spec(tasks)
     infos = [task.info for task in tasks]
-    download_bytes, upload_bytes = estimate_job_sizes(spec, infos, tasks[0].versions[-1].size)
+    frozen = tasks[0].info.frozen
+    download_bytes, upload_bytes = estimate_job_sizes(spec, infos, tasks[0].stored_size)
     tenants = tuple(task.spec.tenant for task in tasks)
     job = Job(
         name="+".join(task_names),
@@ -116,6 +117,7 @@ def create_job(state: ClusterState, task_names: Sequence[str]) -> Job:
         model_norm=max(task.info.norm for task in tasks),
         open_round=create_round(state),
         demand_time=state.time,
+        frozen_bytes=frozen.size if frozen else 0,
         task_ids=tuple(task.id for task in tasks),
         quota=Quota() if state.has_cells else None,
     )

@@ -73,6 +73,8 @@ def _find_incompatibility(member: Task, spec: TaskSpec, info: ModelInfo) -> str 
         value, expected = getattr(spec, key), getattr(other, key)
         if value != expected:
             return f"its {key} is {value!r}, but task {other.name!r} has {expected!r}"
+    if (info.frozen and info.frozen.sha256) != (member.info.frozen and member.info.frozen.sha256):
+        return f"the names or values of its frozen_tensors differ from those of task {other.name!r}"
     if info.trunk_signature != member.info.trunk_signature:
         return (
             f"the names, shapes or dtypes of its trunk (the tensors outside head_tensors) "

@@ -3,8 +3,11 @@
 from typing import Literal
 
 from lomara.core.state import ClusterState, Job, Round
+from lomara.core.tasks.frozen import get_frozen_blob_id
 
-InputKind = Literal["model", "optimizer state", "acknowledged updates", "bundle"]
+InputKind = Literal["model", "optimizer state", "acknowledged updates", "bundle", "frozen tensors"]
+# No recovery can do without these. Their owner has to send them again.
+UPLOADED_KINDS = frozenset({"bundle", "frozen tensors"})
 
 
 def list_pending_rounds(job: Job) -> list[Round]:
@@ -31,6 +34,7 @@ def find_unreadable_inputs(state: ClusterState, job: Job) -> dict[str, InputKind
             for item in pending.sums:
                 inputs[item.blob_id] = "acknowledged updates"
     inputs[get_bundle_blob_id(state, job)] = "bundle"
+    inputs[get_frozen_blob_id(state, state.tasks[job.tasks[0]])] = "frozen tensors"
     found = {key: kind for key, kind in inputs.items() if key and key in state.unreadable_blob_ids}
     if latest_versions[0].number != job.spec.max_versions:
         found |= {x.blob_id: "acknowledged updates" for x in job.remote_sums if x.is_unreadable}

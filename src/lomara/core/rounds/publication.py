@@ -1,5 +1,7 @@
 """Publication of a sealed round as the next version of each member task."""
 
+from collections.abc import Sequence
+
 from lomara.core.blobs import add_blob, discard_blobs, is_referenceable, release_blob
 from lomara.core.context import Context
 from lomara.core.jobs.demand import finish_if_complete, refresh_demand
@@ -13,6 +15,7 @@ from lomara.core.tasks.changes import apply_due_changes
 from lomara.core.tasks.retention import apply_retention
 from lomara.core.updates.limits import find_dominant_box, forget_old_norms
 from lomara.protocol.link import RoundAggregated
+from lomara.protocol.values import Blob, FileInfo
 
 MAX_SUMMARY_COUNT = 200
 
@@ -40,12 +43,13 @@ def publish_round(context: Context, report: RoundAggregated) -> None:
         report.manifest,
         *(report.other_manifests or [report.manifest] * (len(models) - 1)),
     )
-    for name, model, manifest in zip(job.tasks, models, manifests, strict=True):
+    files: Sequence[FileInfo | Blob] = report.whole_models or models  # What users pull.
+    for name, model, file, manifest in zip(job.tasks, models, files, manifests, strict=True):
         task = state.tasks[name]
         version = Version(
             number=task.versions[-1].number + 1,
-            digest=model.digest,
-            size=model.size,
+            digest=file.digest,
+            size=file.size,
             model_id=add_blob(state, model),
             manifest_id=add_blob(state, manifest),
             update_count=len(sealed.entries),

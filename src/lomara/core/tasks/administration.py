@@ -24,6 +24,12 @@ from lomara.core.rounds.sealing import advance_round
 from lomara.core.state import ClusterState, Job, Task, Version
 from lomara.core.tasks.bundles import check_bundle
 from lomara.core.tasks.changes import reopen_round
+from lomara.core.tasks.frozen import (
+    add_frozen_blob,
+    find_task_key,
+    get_frozen_key,
+    release_frozen_blob,
+)
 from lomara.core.tasks.retention import list_versions, release_version
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.merge_patches import is_same_spec
@@ -56,10 +62,11 @@ def submit_task(context: Context, command: SubmitTask) -> None:
                 "choose another name, change it with `lomara task update`, or delete it",
             )
         discard_blobs(context, [model])
+        _add_frozen_tensors(context, command)
         return
     if len(state.tasks) >= MAX_TASK_COUNT:
         raise LomaraError("too_large", f"the cluster has {MAX_TASK_COUNT} tasks; delete some")
-    if not is_referenceable(state, model):
+    if not all(is_referenceable(state, blob) for blob in (model, command.frozen) if blob):
         raise LomaraError(
             "unavailable", f"the initial model was not stored on {state.copy_count} nodes in time"
         )
@@ -69,10 +76,12 @@ def submit_task(context: Context, command: SubmitTask) -> None:
     validate_family_member(state, spec, command.info)
 
     incumbent = find_joinable_job(state, spec)
+    _add_frozen_tensors(context, command)
+    pulled = command.whole_model or model
     initial_version = Version(
         number=0,
-        digest=model.digest,
-        size=model.size,
+        digest=pulled.digest,
+        size=pulled.size,
         model_id=add_blob(state, model),
         manifest_id=None,
         update_count=0,
@@ -87,7 +96,7 @@ def submit_task(context: Context, command: SubmitTask) -> None:
     task = state.tasks[spec.name] = Task(
         spec, command.info, "running", "", state.time, [initial_version], id=command.task_id
     )
-    task.initial_digest = model.digest
+    task.initial_digest = pulled.digest
     if incumbent:
         task.pending_changes = list_shared_changes(state.tasks[incumbent.tasks[0]])
     _join_job(context, task, incumbent)
@@ -96,6 +105,17 @@ def submit_task(context: Context, command: SubmitTask) -> None:
         if command.task_id:
             forget_affinity(state, spec.merge_family, spec.name)
         start_complete_family(context, spec.merge_family)
+
+
+def _add_frozen_tensors(context: Context, command: SubmitTask) -> None:
+    """Any submission of the same tensors also repairs the tenant's tasks that have lost them."""
+    if command.frozen is None or command.info.frozen is None:
+        return
+    key = get_frozen_key(command.spec.tenant, command.info.frozen.sha256)
+    if add_frozen_blob(context, key, command.frozen):
+        for job in context.state.jobs.values():
+            if find_task_key(context.state.tasks[job.tasks[0]]) == key:
+                refresh_demand(context, job, changed=True)
 
 
 def _join_job(context: Context, task: Task, incumbent: Job | None) -> None:
@@ -219,6 +239,7 @@ def remove_task(context: Context, task: Task) -> None:
     del state.tasks[name]
     if state.active_cells:
         context.deleted_tasks.append(name)
+    release_frozen_blob(context, task)
     family = task.spec.merge_family
     if family:
         forget_affinity(state, family, name)

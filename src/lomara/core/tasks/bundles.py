@@ -4,7 +4,13 @@ from itertools import chain
 
 from msgspec.structs import replace
 
-from lomara.core.blobs import add_blob, discard_blobs, is_referenceable, release_blob
+from lomara.core.blobs import (
+    add_blob,
+    discard_blobs,
+    has_live_copies,
+    is_referenceable,
+    release_blob,
+)
 from lomara.core.boxes.site_rules import set_site_rules
 from lomara.core.commands import AddBundle, DeleteBundle
 from lomara.core.context import Context
@@ -39,9 +45,7 @@ def add_bundle(context: Context, command: AddBundle) -> None:
     if sum(tenant in bundle.tenants for bundle in others) >= MAX_TENANT_BUNDLE_COUNT:
         raise LomaraError("too_large", f"tenant {tenant!r} has {MAX_TENANT_BUNDLE_COUNT} bundles")
     if bundle := state.bundles.get(digest):
-        live_nodes = {info.node for info in state.list_node_workers()}
-        copy_count = len(live_nodes & state.blobs[bundle.blob_id].copies.keys())
-        if copy_count < state.copy_count or bundle.blob_id in state.unreadable_blob_ids:
+        if not has_live_copies(state, bundle.blob_id):
             previous_id, bundle.blob_id = bundle.blob_id, _add_archive(state, command.archive)
             release_blob(context, previous_id)
             for job in state.jobs.values():

@@ -12,7 +12,7 @@ from lomara.core.commands import SetUnreadableBlobs
 from lomara.core.context import Context
 from lomara.core.jobs.composition import mark_replaced_trunks, split_job
 from lomara.core.jobs.demand import get_latest_version, refresh_demand, refresh_evaluations
-from lomara.core.jobs.inputs import find_unreadable_inputs
+from lomara.core.jobs.inputs import UPLOADED_KINDS, find_unreadable_inputs
 from lomara.core.jobs.patches import drop_unreadable_patches
 from lomara.core.jobs.splits import record_split
 from lomara.core.leases.lifecycle import get_job_leases, revoke_lease
@@ -95,7 +95,7 @@ def plan_recovery(state: ClusterState, task: Task) -> list[GroupRecovery]:
 def _has_lost_job_state(state: ClusterState, job: Job) -> bool:
     """A finished job needs no optimizer state or sum, but a backup does."""
     return (
-        bool(set(find_unreadable_inputs(state, job).values()) - {"bundle"})
+        bool(set(find_unreadable_inputs(state, job).values()) - UPLOADED_KINDS)
         or job.optimizer_state_id in state.unreadable_blob_ids
         or any(item.is_unreadable for item in _list_pending_sums(state, job))
     )

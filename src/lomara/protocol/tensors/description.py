@@ -40,9 +40,16 @@ MAX_MODEL_HEADER_BYTES = 4 << 20
 MAX_MODEL_NAME_LENGTH = 512
 
 
-def describe_model(model: Buffer, spec: TaskSpec) -> ModelInfo:
-    """Check a task's initial model, a safetensors file, and return the facts about it."""
-    _check_limit("the model", len(model), MAX_MODEL_BYTES, "bytes")
+def describe_model(model: Buffer, spec: TaskSpec, whole_model: Buffer | None = None) -> ModelInfo:
+    """Check a task's initial model, a safetensors file, and return the facts about it.
+
+    With whole_model, `model` is that file with placeholders for its frozen tensors.
+    """
+    if whole_model is None:
+        whole_model = model
+    else:
+        compute_model_norm(whole_model)  # It refuses values that are not finite.
+    _check_limit("the model", len(whole_model), MAX_MODEL_BYTES, "bytes")
     # A header longer than the file means another file format, which parse_layout reports.
     if (header_size := get_header_size(model)) <= len(model):
         _check_limit("the model's header", header_size, MAX_MODEL_HEADER_BYTES, "bytes")
@@ -72,11 +79,13 @@ def describe_model(model: Buffer, spec: TaskSpec) -> ModelInfo:
         parameter_count=parameter_count,
         has_declared_order=naming.is_ordered or len(naming.names) == 1,
         names_digest=compute_names_digest(naming.names),
-        content_digest=compute_content_digest(model, has_tensor_order=bool(spec.tensor_order)),
+        content_digest=compute_content_digest(
+            whole_model, has_tensor_order=bool(spec.tensor_order)
+        ),
         earlier_digests=list_earlier_digests(model),
         norm=compute_model_norm(model),
     )
-    statistics = find_unnamed_statistics(model, spec)
+    statistics = find_unnamed_statistics(whole_model, spec)
     info.mean_tensors, info.variance_tensors, info.has_unknown_statistics = statistics
     patterns = (*buffer_tensors, *info.mean_tensors, *info.variance_tensors)
     statistic_names = {name for name in layout.tensors if is_statistic(name, patterns)}

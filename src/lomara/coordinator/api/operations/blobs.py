@@ -12,6 +12,7 @@ from lomara.core.commands import SubmitTask
 from lomara.core.jobs.families import find_joinable_job
 from lomara.core.jobs.quantization import estimate_job_sizes
 from lomara.core.state import LOST_DIGEST
+from lomara.core.tasks.frozen import get_frozen_blob_id
 from lomara.core.tasks.retention import get_retained_version
 from lomara.core.tasks.spec_limits import check_submission_limits
 from lomara.leadership.aggregation import MANIFEST_FORMAT_VERSION
@@ -24,7 +25,7 @@ from lomara.protocol.identifiers import create_task_id
 from lomara.protocol.link import WorkerInfo
 from lomara.protocol.placement import select_storage_workers
 from lomara.protocol.tensors import compute_digest
-from lomara.protocol.values import Blob
+from lomara.protocol.values import Blob, FileInfo
 
 
 class _TenantRequest(msgspec.Struct):
@@ -37,6 +38,9 @@ class BlobLocation(msgspec.Struct):
     workers: list[WorkerInfo]  # The live workers that may serve it.
     version: int | None = None
     content: bytes = b""  # Of a blob that no node stores.
+    # If set, the file to send is `whole_model`: the blob joined with these frozen tensors.
+    frozen: "BlobLocation | None" = None
+    whole_model: FileInfo | None = None
 
 
 class BackupStart(msgspec.Struct):
@@ -81,7 +85,11 @@ def _locate_version_blob(call: Call, *, is_manifest: bool) -> BlobLocation:
             f"the manifest of version {version.number} of task {task.spec.name!r} was deleted: "
             "a recovery found no copy of it",
         )
-    return locate_blob(call, get_blob(call.state, blob_id), version.number)
+    location = locate_blob(call, get_blob(call.state, blob_id), version.number)
+    if not is_manifest and (frozen_id := get_frozen_blob_id(call.state, task)):
+        location.frozen = locate_blob(call, get_blob(call.state, frozen_id))
+        location.whole_model = FileInfo(version.digest, version.size)
+    return location
 
 
 def pull_model(call: Call) -> BlobLocation:
@@ -163,11 +171,11 @@ def submit_task(call: Call) -> Change:
         outlook = api.Outlook(0.0, 0.0, 0.0, obstacle.setting, [])
     # A repetition may list the tensors in another undeclared order, which changes its digest.
     existing = call.state.tasks.get(spec.name)
-    digest = existing.initial_digest if existing else model.digest
+    digest = existing.initial_digest if existing else (command.whole_model or model).digest
     return Change(
         [command],
         spec.name,
-        f"tenant={spec.tenant} digest={model.digest}",
+        f"tenant={spec.tenant} digest={(command.whole_model or model).digest}",
         api.SubmitResponse(spec.name, digest, warnings, hide_other_tenants(call, outlook)),
         is_response_stored=True,
     )

@@ -4,7 +4,7 @@ from lomara.coordinator.api.access import can_access_tenant
 from lomara.coordinator.api.calls import Action, Call, Change, Query
 from lomara.core.commands import RecoverTask
 from lomara.core.jobs.demand import get_latest_version
-from lomara.core.jobs.inputs import find_unreadable_inputs, list_pending_rounds
+from lomara.core.jobs.inputs import UPLOADED_KINDS, find_unreadable_inputs, list_pending_rounds
 from lomara.core.state import ClusterState, Job, Task
 from lomara.core.tasks.lost_history import LostHistory
 from lomara.core.tasks.recovery import (
@@ -17,7 +17,10 @@ from lomara.core.tasks.retention import find_best_version
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.recovery_api import RecoveryRequest, TaskLoss, TaskRecovery
 
-_BUNDLE_REMEDY = "push the same files again with `lomara bundle push`"
+_UPLOAD_REMEDIES = {
+    "bundle": "push the same files again with `lomara bundle push`",
+    "frozen tensors": "submit it again, or another task of its tenant with the same tensors",
+}
 
 
 def describe_unreadable_inputs(state: ClusterState, task: Task) -> str:
@@ -27,13 +30,13 @@ def describe_unreadable_inputs(state: ClusterState, task: Task) -> str:
         return ""
     kinds, blobs = list(dict.fromkeys(inputs.values())), [state.blobs[key] for key in inputs]
     holders = sorted({node for blob in blobs for node in (*blob.copies, *blob.former_holders)})
-    remedies = [_BUNDLE_REMEDY] if "bundle" in kinds else []
+    remedies = [_UPLOAD_REMEDIES[kind] for kind in kinds if kind in UPLOADED_KINDS]
     if find_model_version(state, task) is None:
         remedies = [
             "restore a backup or submit a copy of the model as a new task, because no version is "
             "readable from which `lomara task recover` could continue"
         ]
-    elif kinds != ["bundle"]:
+    elif not UPLOADED_KINDS.issuperset(kinds):
         remedies.append(
             f"continue with `lomara task recover {task.spec.name} --accept-data-loss`, which "
             "without that option only lists the loss"
@@ -132,8 +135,9 @@ def preview_recovery(call: Call) -> TaskRecovery:
         for group in groups
         if group.model_version is None
     ]
-    if "bundle" in find_unreadable_inputs(state, job).values():
-        message = f"no live node can read bundle {job.spec.bundle}; {_BUNDLE_REMEDY}"
+    for kind in sorted(UPLOADED_KINDS.intersection(find_unreadable_inputs(state, job).values())):
+        subject = f"bundle {job.spec.bundle}" if kind == "bundle" else f"its {kind}"
+        message = f"no live node can read {subject}; {_UPLOAD_REMEDIES[kind]}"
         if not losses:
             raise LomaraError("conflict", message)
         warnings.append(message)
