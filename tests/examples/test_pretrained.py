@@ -1,4 +1,4 @@
-"""The example with a pretrained model, which is downloaded from Hugging Face on the first run."""
+"""The examples with a pretrained model, which is downloaded from Hugging Face on the first run."""
 
 import os
 import re
@@ -14,15 +14,17 @@ pytestmark = pytest.mark.slow
 RUN_SCRIPT = Path(__file__).parents[2] / "examples" / "run.py"
 
 
-@pytest.mark.skipif(not shutil.which("bwrap"), reason="needs bubblewrap")
-def test_bundle_trains_a_pinned_private_version_with_a_changed_learning_rate(cluster):
+def run_example(cluster, name):
     pytest.importorskip("transformers")
     environment = {**os.environ, "LOMARA_PROFILE": str(cluster.directory.operator_directory)}
     # An inherited timeout of over 24 days overflows the HTTP client's poll of a new connection.
     environment["HF_HUB_ETAG_TIMEOUT"] = "300"
+    return subprocess.check_output([sys.executable, RUN_SCRIPT, name], env=environment, text=True)
 
-    command = [sys.executable, RUN_SCRIPT, "pretrained_private"]
-    output = subprocess.check_output(command, env=environment, text=True)
+
+@pytest.mark.skipif(not shutil.which("bwrap"), reason="needs bubblewrap")
+def test_bundle_trains_a_pinned_private_version_with_a_changed_learning_rate(cluster):
+    output = run_example(cluster, "pretrained_private")
 
     # The noise cannot be seeded, so the accuracy has no lower bound to assert.
     assert re.search(r"pinned version 4, test accuracy: [01]\.", output)
@@ -36,3 +38,12 @@ def test_bundle_trains_a_pinned_private_version_with_a_changed_learning_rate(clu
         (1, 12),
         (0.5, 12),
     ]
+
+
+def test_adapters_learn_and_each_box_downloads_the_encoder_once(cluster):
+    output = run_example(cluster, "pretrained_lora")
+
+    assert float(re.search(r"version 4, test accuracy: (\S+)", output)[1]) > 0.9
+    model_mb, download_mb, upload_mb = map(float, re.findall(r"(\S+) MB", output))
+    assert 3 * model_mb < download_mb < 3.1 * model_mb
+    assert upload_mb < 0.05 * model_mb
