@@ -110,6 +110,26 @@ def test_tensor_follows_a_constant_drift_at_any_scale(scale):
     np.testing.assert_allclose(view_tensors(model)["drift"], 20 * drift, rtol=0.1)
 
 
+@pytest.mark.parametrize("staleness", [0, 1, 2])
+@pytest.mark.parametrize("fraction", [0.1, 0.3, 1.0])
+def test_rounding_does_not_make_training_diverge(fraction, staleness):
+    """Each round moves `fraction` of the way from its base to a noisy optimum."""
+    generator, state = np.random.default_rng(7), None
+    optimum = generator.standard_normal(SIZE)
+    models = [serialize_tensors({"weight": np.zeros(SIZE, np.float32)})] * (1 + staleness)
+    for _ in range(100):
+        base = view_tensors(models[-1 - staleness])["weight"]
+        delta = fraction * (generator.normal(optimum, 0.05) - base) / np.sqrt(1 + staleness)
+        result = aggregate(models[-1], {"weight": delta}, state, patch_bits=0.25)
+        models.append(result.model)
+        state = result.optimizer_state
+
+        assert len(result.rounding.patch) < len(result.model) / 16
+    # Exact versions end 0.2 away in the last case, which is near FedAvg's own limit.
+    limit = 0.8 if (fraction, staleness) == (1.0, 2) else 0.1
+    assert np.std(view_tensors(models[-1])["weight"] - optimum) < limit
+
+
 def test_many_small_tensors_are_rounded_beyond_an_allowance():
     generator = np.random.default_rng(3)
     model = serialize_tensors({f"lora.{x}": np.zeros((4, 768), np.float32) for x in range(100)})

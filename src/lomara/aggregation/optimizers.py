@@ -150,8 +150,10 @@ def aggregate_round(
         history.write_rows(output_state)
 
     blocks: list[tuple[_TensorStep, slice]] = []
+    residuals: dict[str, Array | None] = {}
     for name, entry in layout.tensors.items():
         state_name = project_name(name, members, optimizer_members or members)
+        residuals[name] = stored.get(RESIDUAL_PREFIX + state_name)
         moment_names = _get_moment_names(optimizers[name])
         variance_patterns = rules[name].variance_tensors + VARIANCE_TENSORS
         current = view_components(model, entry)
@@ -167,7 +169,7 @@ def aggregate_round(
             is_variance=matches_any(parse_job_name(name, members)[1], variance_patterns),
             may_be_variance=has_unknown_variances and len(entry.shape) == 1,
             min_mask_magnitude=choose_min_mask_magnitude(current) if optimizers[name] else math.inf,
-            residual=stored.get(RESIDUAL_PREFIX + state_name),
+            residual=residuals[name],
             output_change=output_stored.get(RESIDUAL_PREFIX + name),
         )
         starts = range(0, step.current.size, BLOCK_SIZE)
@@ -178,7 +180,7 @@ def aggregate_round(
     rounding = None
     if rounded_names:
         assert output_state is not None and patch_bits is not None
-        rounding = round_model(model, output, output_state, patch_bits, thread_count)
+        rounding = round_model(model, output, output_state, residuals, patch_bits, thread_count)
     return AggregationResult(output, model_norm, output_state, base_versions, rounding)
 
 

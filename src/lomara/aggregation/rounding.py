@@ -37,6 +37,10 @@ _MIN_EXACT_BYTES = 16 * 1024
 _EXACT_BITS_PER_PARAMETER = 0.05
 # The exact tensors' bytes count toward a patch's size, but take at most this part of it.
 _MAX_EXACT_FRACTION = 0.5
+# A bound on the measured rates at which training diverges: see journal/version-patches.md.
+_STABLE_BITS_FACTOR = 2.5
+_STABLE_BITS_EXPONENT = 0.55
+_MAX_STABLE_BITS = 1.8
 _SAMPLE_SIZE = 1 << 14
 _STEP_SEARCH_COUNT = 12
 # The bounds of a step, relative to its tensor's largest change.
@@ -56,6 +60,7 @@ class _RoundedTensor(NamedTuple):
     current: Array
     output: Array
     residual: Array
+    previous_residual: Array | None
 
     def compute_difference(self, indices: slice) -> Array:
         """A change that the dtype cannot hold yet takes no bits."""
@@ -84,7 +89,12 @@ def select_rounded_tensors(layout: Layout, parameter_names: Sequence[str]) -> se
 
 
 def round_model(
-    model: Buffer, output: Buffer, state: Buffer, bits_per_parameter: float, thread_count: int
+    model: Buffer,
+    output: Buffer,
+    state: Buffer,
+    previous_residuals: Mapping[str, Array | None],
+    bits_per_parameter: float,
+    thread_count: int,
 ) -> Rounding:
     """Round each tensor of `output` that has a residual in `state`, and update that residual."""
     layout, state_tensors = parse_layout(model), parse_layout(state).tensors
@@ -94,7 +104,9 @@ def round_model(
         if residual_entry := state_tensors.get(RESIDUAL_PREFIX + name):
             current, exact = view_components(model, entry), view_components(output, entry)
             residual = view_components(state, residual_entry)
-            tensors[name] = _RoundedTensor(entry.dtype, current, exact, residual)
+            tensors[name] = _RoundedTensor(
+                entry.dtype, current, exact, residual, previous_residuals[name]
+            )
         else:
             records[name] = _encode_exact_record(model, output, entry)
     exact_bytes = sum(len(part) for record in records.values() for part in record)
@@ -151,6 +163,7 @@ def _choose_step(tensor: _RoundedTensor, bits: float) -> float:
     while math.gcd(stride, tensor.current.size) > 1:  # Otherwise it would sample whole columns.
         stride -= 1
     sample = tensor.compute_difference(slice(None, None, stride)).astype(np.float64)
+    bits = max(bits, _compute_stable_bits(tensor, slice(None, None, stride)))
     for _ in range(_STEP_SEARCH_COUNT):
         step = math.sqrt(low) * math.sqrt(high)
         if _measure_entropy(_compute_levels(sample, step)) > bits:
@@ -158,6 +171,21 @@ def _choose_step(tensor: _RoundedTensor, bits: float) -> float:
         else:
             high = step
     return float(work_dtype.type(high))
+
+
+def _compute_stable_bits(tensor: _RoundedTensor, indices: slice) -> float:
+    """Return the least rate at which the tensor's residual cannot amplify itself.
+
+    Boxes train the rounded model, so a round repeats some fraction of the residual as a change.
+    Each value that waits for a level adds that up, and would overshoot if it waited for too long.
+    """
+    if tensor.previous_residual is None:
+        return 0.0
+    residual = tensor.previous_residual[indices].astype(np.float64)
+    fraction = float((tensor.residual[indices] - residual) @ residual / (residual @ residual))
+    if not fraction > 0:  # It is NaN if the residual is zero.
+        return 0.0
+    return min(_STABLE_BITS_FACTOR * math.pow(fraction, _STABLE_BITS_EXPONENT), _MAX_STABLE_BITS)
 
 
 def _compute_levels(difference: Array, step: float) -> Array:
