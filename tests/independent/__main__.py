@@ -64,6 +64,8 @@ GATEWAY_FAULTS = [
     ("change", "momentum"),
     ("kill", "all"),
 ]
+# What keeps a coordinator absent, and what then happens to each of the others in turn.
+REPAIR_ACTIONS = ("kill kill", "partition old_rollback", "pause wipe", "wipe rollback")
 ZONE_FAULTS = [
     (action, target)
     for action in ("wipe", "wipe", "rollback", "partition", "pause")
@@ -113,6 +115,7 @@ def create_scenarios(seed: int) -> dict[str, Scenario]:
             coordinator_count=5,
             **learning,
         ),
+        "repair": Scenario([("repair", actions) for actions in REPAIR_ACTIONS], **learning),
         "gateways": Scenario(
             [*shuffle_faults(GATEWAY_FAULTS), *RESTORES],
             box_count=6,

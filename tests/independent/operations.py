@@ -1,6 +1,7 @@
 """What researchers and operators do to a cluster under load. Each takes one argument."""
 
 import asyncio
+import copy
 import json
 import subprocess
 import sys
@@ -118,6 +119,45 @@ async def interrupt_rejoin(session: Session, action: str) -> None:
             await session.wait_for_progress(excluded_nodes=[learner, *leader])
 
 
+async def restart_during_repair(session: Session, actions: str) -> None:
+    """Apply the first action to the leader until it is demoted, and the second to each other node.
+
+    The disk of the second action "old_rollback" dates from before the demotion.
+    """
+    injector = session.injector
+    absence_action, action = actions.split()
+    absent = await injector.select_nodes("leader")
+    survivors = [name for name in list_coordinators(injector) if name not in absent]
+    api = copy.copy(session.api)
+    addresses = dict(zip(list_coordinators(injector), api.addresses, strict=True))
+    api.addresses = [addresses[name] for name in survivors]
+
+    async def is_repaired() -> bool:
+        status = await api.get_json("/v1/status")
+        nodes = {node["name"]: node for node in status["nodes"]}
+        return (
+            nodes[absent[0]]["is_demoted"]
+            and status["leader"] is not None
+            and status["under_replicated_blob_count"] == 0
+            and all(nodes[name]["worker_count"] for name in survivors)
+        )
+
+    async with (
+        injector.copy_disks(survivors) as images,
+        inject_fault(injector, absence_action, absent),
+    ):
+        await wait_until(f"{absent} is demoted and its blobs are copied", is_repaired)
+        for name in survivors[:2]:
+            if action == "old_rollback":
+                await injector.start_fault("rollback", [name], images=images)
+                injector.end_fault("rollback", [name])
+            else:
+                async with inject_fault(injector, action, [name]):
+                    pass
+            await session.wait_for_progress(excluded_nodes=absent)
+            await wait_until(f"{name} has its copies again", is_repaired)
+
+
 async def relabel_nodes(session: Session, assignments: str) -> None:
     directory = session.injector.cluster.directory.path
     await _run_command("cluster", "relabel", *assignments.split(), "--directory", directory)
@@ -135,4 +175,5 @@ OPERATIONS = {
     "resubmit": resubmit_task,
     "change": change_task,
     "interrupt_rejoin": interrupt_rejoin,
+    "repair": restart_during_repair,
 }

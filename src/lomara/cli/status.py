@@ -44,7 +44,7 @@ def _print_status(status: ClusterStatus) -> None:
         [
             (
                 node.name,
-                node.role + (" (draining)" if node.draining else ""),
+                node.role + " (draining)" * node.draining + " (demoted)" * node.is_demoted,
                 node.worker_count,
                 sum(worker.box_count for worker in status.workers if worker.node == node.name)
                 if status.workers
@@ -64,6 +64,11 @@ def _print_status(status: ClusterStatus) -> None:
     for node in status.nodes:
         if node.problem:
             print_warning(f"node {node.name}: {node.problem}")
+        if node.is_demoted:
+            print_warning(
+                f"node {node.name} does not vote until it has returned and caught up. Meanwhile "
+                "the other coordinators can restart without it, one at a time or together"
+            )
     for advice in status.advice:
         print_warning(advice)
 

@@ -126,6 +126,7 @@ class NodeStatus(Struct):
     last_copy_count: int = 0  # The unavailable blobs of which its disk may hold a copy.
     former_copy_count: int = 0  # The other unavailable blobs of which it once had a copy.
     zone: str | None = None
+    is_demoted: bool = False  # The other coordinators can restart without this absent one.
 
 
 class ZoneStatus(Struct):

@@ -95,6 +95,10 @@ class LocalHandlers:
         statuses = await self._supervisors.get_statuses(cluster.coordinators)
         return {name for name, status in statuses.items() if status.state == "voter"}
 
+    async def _find_demoted_name(self) -> str:
+        statuses = await self._supervisors.get_statuses([self._node.spec])
+        return next((status.demoted_name for status in statuses.values()), "")
+
     async def record_shares(self) -> None:
         envelope = Envelope(cluster_operations.sample_shares.__name__, identity=None)
         clock = ClusterClock(self._node.cluster.time_scale)
@@ -229,7 +233,9 @@ class LocalHandlers:
         if identity.role == "site_admin":
             status.workers = []
         probe_by_name = dict(zip(names, probes, strict=True))
+        demoted_name = "" if all(probes) else await self._find_demoted_name()
         for node in status.nodes:
+            node.is_demoted = node.name == demoted_name
             if probe := probe_by_name.get(node.name):
                 node.role, node.advice = probe.role, probe.advice
                 if probe.advice:

@@ -1,0 +1,74 @@
+# Demoting an absent coordinator
+
+## Problem
+
+A cold start of three coordinators needed all three disks, because a write may be only on the absent node and on a disk that
+was rolled back. With one machine out for repair, any restart of another therefore stopped the cluster until an operator
+accepted data loss: no receipt in 75 s, 4 of 4 times.
+
+## The rule
+
+After 30 s in which no voter's supervisor has reached a coordinator, the supervisor of etcd's leader demotes it:
+
+1. It takes the [membership lock](membership-lock.md) in that node's name, and removes its member. That is the first half of a rejoin.
+2. It commits one write in the Raft term in which it saw the removal applied.
+3. It adds a learner with the node's URL, which never starts.
+
+Of 2f+1 nodes, 2f then vote, and their quorum is still f+1. The first entry that the highest reported log lacks would be on f+1 of
+the 2f. Any f+1 reports include two of those, and one is undamaged. So a log that ends with the learner proves that nothing follows it,
+and in particular no promotion. The node returns by an ordinary rejoin.
+
+The lock makes it at most one. Of five, another node that must rejoin first cancels the demotion, which leaves a placeholder, so
+there are never three voters. An even number of coordinators is not demoted, because its quorum would shrink.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Trust a disk after a clean stop | A marker comes back with a rollback, and a crash leaves none. |
+| Store the demotion in a key | etcd would still count the absent member, and a cold start cannot read keys. |
+| Only remove the member | Loses a write; see below. |
+| Remove it, then add a learner | Chosen. The WAL's member lists, which a cold start already reads, show it. |
+
+## What the first drafts got wrong
+
+- **A removal does not stop a member from counting.** etcd applies a membership change after its commit (`applyConfChange`), and until
+  then the leader commits with the old voters. A rejoining node has stopped its etcd by then, but an absent one can return at that
+  instant. The entry after the removal can then be on it and on one survivor only. Step 2 closes this: every later leader has that write, received it with
+  a commit index past the removal, and cannot campaign before it has applied it (`numOfPendingConf` in `raft.go`, `waitApply` in
+  `etcdserver/raft.go`). Both 3.4.16 and 3.5.30 were read. Until the learner is in the log, a cold start needs the usual reports and takes
+  the highest log, even if it is the removed member's.
+- **An empty or old survivor votes for the absent node,** whose etcd may still run and never learns of its removal. Leaving it out of the
+  member list does not help, since etcd answers any sender of its cluster ID (`addRemoteFromRequest`).
+- **An empty disk is not always the damaged one.** Found by the enumeration, within a minute of its first run: A returns, B empties its own disk for a rejoin, and C
+  is rolled back to the time of A's demotion. B and C then look like a wiped disk beside a current one, and all later writes were lost.
+  A rejoin now leaves a marker until the member votes, and such a disk does not count toward the f+1 reports.
+
+## Repairing an old or empty survivor
+
+| Option | Verdict |
+| --- | --- |
+| Wait for the absent node | Safe, but one bad disk would again need the operator. |
+| Start empty under the old ID, as before | Loses writes, as above. |
+| The same with a high term | The stale member learns the term from the refusal, and wins the next election. |
+| Revoke the absent node's certificate meanwhile | Stops only incoming connections. Replaying the log, the member dials the absent one itself. |
+| Make the current disk the sole voter | A new history with one copy, and all leases revoked. |
+| Copy the highest log before the start | Chosen. |
+
+The receiver downloads the stopped source's WAL, snapshots and database, writes its own member ID into each segment, recomputes the checksums, and records
+a vote in the highest reported term. This replaced the empty start everywhere, and also ended the [wait for all five during growth](bugs/bug-1.16-cold-start-during-growth.md).
+It transfers the preallocated part of the last segment too, up to 64 MB of zeros.
+
+## Checks
+
+`test_cold_start_enumeration.py` stops a model of Raft at each step of demotions, returns and cancellations, with 3 and 5 coordinators, and tries every
+combination of conditions; with three, also every earlier image of the old disk. The absent member runs and votes. `test_demotion.py` uses real members.
+
+@@MEASURED@@
+
+## Costs
+
+- A partitioned node's running member used to form a quorum with either survivor as soon as its link healed. Once demoted, it must first rejoin, which
+  needs both. If a survivor fails before that, the cluster waits for it. No rule avoids this while either survivor may restart alone.
+- Two survivors cannot know that the operator has meanwhile recovered the cluster on the demoted node alone. If they return while it is unreachable, they continue
+  the old history. Four of five always could. Hence a recovery requires that the lost nodes stay off.
