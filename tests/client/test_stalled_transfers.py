@@ -6,6 +6,7 @@ import threading
 import time
 from collections.abc import Iterator
 
+import msgspec
 import pytest
 from support.mock_coordinators import (
     MODEL,
@@ -17,7 +18,7 @@ from support.mock_coordinators import (
 )
 
 from lomara.client import session
-from lomara.protocol import routes
+from lomara.protocol import api, routes
 from lomara.security.credentials import Credentials
 from lomara.transport.proxies import parse_proxy
 
@@ -115,29 +116,27 @@ async def test_transfer_through_an_https_proxy_outlasts_the_read_timeout(servers
     await asyncio.gather(*tunnels)
 
 
-@pytest.mark.parametrize(("body_size", "expected_reply"), [(1, b"second"), (30_000_000, b"first")])
-def test_upload_waits_for_the_replication_of_its_body(
-    servers, monkeypatch, resumed, body_size, expected_reply
+@pytest.mark.parametrize(("has_upload", "expected_reply"), [(False, b"second"), (True, b"first")])
+def test_upload_waits_while_its_coordinator_stores_it(
+    servers, monkeypatch, resumed, has_upload, expected_reply
 ) -> None:
+    keys = []
+
     def reply_late(handler: Handler) -> None:
+        body = b"first"
         if handler.command == "POST":
+            keys.append(handler.headers[api.IDEMPOTENCY_HEADER])
             resumed.wait(30)
-        elif handler.path == routes.GET_HEALTH.path:  # The client is past its timeout.
-            resumed.set()
+        elif keys and handler.path == f"{routes.GET_HEALTH.path}?upload={keys[0]}":
+            body = msgspec.json.encode(api.Health("node0", None, has_upload=has_upload))
+            if has_upload:  # The client is past its timeout.
+                resumed.set()
         with contextlib.suppress(OSError):
-            create_reply(200, b"first")(handler)
+            create_reply(200, body)(handler)
 
     monkeypatch.setattr(session, "TRANSFER_TIMEOUT_SECONDS", 0.0)
     client = servers.start(reply_late, create_reply(200, b"second"))
 
-    body = [bytes(body_size)]
-    reply = client.session.send("POST", "/", lambda reply: reply.read(), body, is_transfer=True)
+    reply = client.session.send("POST", "/", lambda reply: reply.read(), [b"1"], is_transfer=True)
 
     assert reply == expected_reply
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="7.301: the wait assumes 500 kB/s")
-def test_upload_waits_for_a_replication_at_150_kb_per_second(servers) -> None:
-    client, body_size = servers.start(create_reply(200, b"{}")), 50_000_000
-
-    assert client.session._should_wait(0, body_size, stalled_seconds=body_size / 150e3)

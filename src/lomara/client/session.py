@@ -30,9 +30,8 @@ CONNECT_TIMEOUT_SECONDS = 2.0
 # that is down does not cost every command the full timeout. That follows if none is so quick.
 QUICK_CONNECT_SECONDS = 0.4
 READ_TIMEOUT_SECONDS = 5.0
-TRANSFER_TIMEOUT_SECONDS = 120.0  # Without progress.
-# An upload is answered only once it is replicated. A responsive coordinator gets time for that.
-MIN_REPLICATION_BYTES_PER_SECOND = 500e3
+TRANSFER_TIMEOUT_SECONDS = 120.0  # Without progress, unless the coordinator is storing an upload.
+_UPLOAD_PROBE_COUNT = 3
 _RETRY_INTERVAL_SECONDS = 0.2
 _MAX_CLOCK_READ_SECONDS = 0.1  # A slower read is repeated once.
 _MAX_IDLE_CONNECTIONS = 16
@@ -100,6 +99,7 @@ class Session:
                 "Content-Length": str(body_size),
                 "Content-Type": "application/octet-stream" if is_transfer else "application/json",
             }
+        upload_key = headers.get(api.IDEMPOTENCY_HEADER, "")
         is_searching = not self._has_answer
         call_time = time.monotonic()
         deadline = call_time + self._retry_seconds
@@ -116,7 +116,7 @@ class Session:
                     if needs_start_time:
                         headers |= self._fetch_start_headers(index, connect_seconds, call_time)
                         needs_start_time = False
-                    should_wait = partial(self._should_wait, index, body_size)
+                    should_wait = partial(self._should_wait, index, upload_key)
                     with handle_stalls(should_wait if is_transfer else None):
                         result = self._send_once(index, method, path, headers, body, timeout, read)
                 except LomaraError as error:
@@ -135,16 +135,29 @@ class Session:
                 raise _combine_errors(errors)
             time.sleep(_RETRY_INTERVAL_SECONDS)
 
-    def _should_wait(self, index: int, body_size: int, stalled_seconds: float) -> bool:
+    def _should_wait(self, index: int, upload_key: str, stalled_seconds: float) -> bool:
         """A transfer leaves a coordinator only if that is silent while another one answers."""
         if stalled_seconds >= TRANSFER_TIMEOUT_SECONDS:
-            max_seconds = TRANSFER_TIMEOUT_SECONDS + body_size / MIN_REPLICATION_BYTES_PER_SECOND
-            return stalled_seconds < max_seconds and self._is_responsive(index)
+            return bool(upload_key) and self._has_upload(index, upload_key)
         if stalled_seconds < READ_TIMEOUT_SECONDS:
             return True
         others = (other for other in range(len(self._pools)) if other != index)
         # In the other order, a network stall that ends between the probes would restart it.
         return not any(map(self._is_responsive, others)) or self._is_responsive(index)
+
+    def _has_upload(self, index: int, upload_key: str) -> bool:
+        """An upload is answered only once it is replicated, which a slow link can make long."""
+        path = f"{GET_HEALTH.path}?{urlencode({'upload': upload_key})}"
+        read = partial(decode_reply, route=GET_HEALTH)
+        timeout = urllib3.Timeout(connect=READ_TIMEOUT_SECONDS, read=READ_TIMEOUT_SECONDS)
+        # The link may be saturated, and a wrong answer repeats the whole upload.
+        for _ in range(_UPLOAD_PROBE_COUNT):
+            with (
+                handle_stalls(None),
+                contextlib.suppress(LomaraError, urllib3.exceptions.HTTPError),
+            ):
+                return self._send_once(index, "GET", path, {}, (), timeout, read).has_upload
+        return False
 
     def _is_responsive(self, index: int) -> bool:
         timeout = urllib3.Timeout(connect=CONNECT_TIMEOUT_SECONDS, read=CONNECT_TIMEOUT_SECONDS)

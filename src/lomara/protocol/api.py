@@ -72,6 +72,10 @@ class ErrorResponse(Struct):
 # Cluster.
 
 
+class HealthQuery(Struct):
+    upload: str = ""  # The idempotency key of a submission or a bundle.
+
+
 class ReadinessQuery(Struct):
     age_seconds: NonNegativeFloat = 0.0  # The answer has the cluster time of that long ago.
 
@@ -80,6 +84,7 @@ class Health(Struct, omit_defaults=True):
     node: str
     leader: str | None
     cluster_time: float | None = None  # Only in the answer to a readiness check.
+    has_upload: bool = False  # The coordinator is still receiving or storing HealthQuery.upload.
 
 
 class Endpoints(Struct):

@@ -41,7 +41,7 @@ class Route(Generic[ResponseT_co]):
 # fmt: off
 GET_HEALTH = Route(
     "get_health", "GET", "/healthz", EVERYONE, api.Health,
-    "Answer while the coordinator process runs.")
+    "Answer while the coordinator process runs.", api.HealthQuery)
 GET_READINESS = Route(
     "get_readiness", "GET", "/readyz", EVERYONE, api.Health,
     "Answer 200 if the coordinator reaches a leader with a quorum, and 503 otherwise.",

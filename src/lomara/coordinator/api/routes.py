@@ -38,6 +38,7 @@ from lomara.coordinator.api.operations import versions as version_operations
 from lomara.coordinator.api.operations.backup import REPLICA_PATH, SnapshotExporter
 from lomara.coordinator.api.requests import create_envelope
 from lomara.coordinator.api.transfers import BlobTransfers
+from lomara.coordinator.api.uploads import ActiveUploads
 from lomara.coordinator.cells.endpoints import WORKERS_PATH
 from lomara.coordinator.cells.gathering import CELL_QUERIES
 from lomara.coordinator.cells.leaders import hand_over_to_preferred_leader
@@ -149,6 +150,7 @@ class _ApiServer:
         self._node = node
         self._limiter = RateLimiter()
         self._arrivals = ArrivalClock()
+        self._uploads = ActiveUploads()
         self._metrics = ApiMetrics(driver, node)
         operations = (_QUERIES, _ACTIONS) if node.cell == ROOT_CELL else (CELL_QUERIES, ())
         self._forwarder = LeaderForwarder(driver, node, *operations)
@@ -158,18 +160,18 @@ class _ApiServer:
         snapshots = SnapshotExporter(driver, node, self._forwarder)
         # Every other route runs the leader's operation of the same name.
         self._handlers: dict[Route[object], Handler] = {
-            routes.GET_HEALTH: local.get_health,
+            routes.GET_HEALTH: self._get_health,
             routes.GET_READINESS: local.get_readiness,
             routes.GET_ENDPOINTS: local.get_endpoints,
             routes.GET_STATUS: local.get_status,
             routes.LIST_SITES: local.list_sites,
             routes.LIST_TENANTS: local.list_tenants,
             routes.GET_SHARE_HISTORY: local.get_share_history,
-            routes.SUBMIT_TASK: transfers.submit_task,
+            routes.SUBMIT_TASK: partial(self._uploads.track_upload, transfers.submit_task),
             routes.PULL_MODEL: partial(transfers.send_blob, routes.PULL_MODEL),
             routes.GET_MANIFEST: partial(transfers.send_blob, routes.GET_MANIFEST),
             routes.DOWNLOAD_BLOB: partial(transfers.send_blob, routes.DOWNLOAD_BLOB),
-            routes.PUSH_BUNDLE: transfers.push_bundle,
+            routes.PUSH_BUNDLE: partial(self._uploads.track_upload, transfers.push_bundle),
             routes.PULL_BUNDLE: partial(transfers.send_blob, routes.PULL_BUNDLE),
             routes.CREATE_SNAPSHOT: snapshots.create_snapshot,
             routes.GET_METRICS: self._get_metrics,
@@ -258,6 +260,11 @@ class _ApiServer:
         update = msgspec.msgpack.decode(await request.content.read(), type=AccessUpdate)
         await self._forwarder.access_recorder.save_update(update)
         return b""
+
+    async def _get_health(self, request: web.Request, identity: Identity | None) -> Result:
+        health = await self._local.get_health(request, identity)
+        health.has_upload = request.query.get("upload", "") in self._uploads
+        return health
 
     async def _get_metrics(self, request: web.Request, identity: Identity | None) -> Result:
         local, metrics = self._local, self._metrics
