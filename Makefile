@@ -39,7 +39,7 @@ test-newest-etcd: install-dev
 	etcd=$$(.ci/fetch-etcd $(VENV)/etcd) && "$$etcd" --version && \
 		LOMARA_ETCD=$$etcd $(BIN)/pytest --numprocesses=auto --dist=worksteal $(PYTEST_ARGS) \
 		$(addprefix tests/consensus/test_,hosts.py log.py membership_lock.py releases.py) \
-		$(addprefix tests/consensus/test_,supervisor.py wal.py) \
+		$(addprefix tests/consensus/test_,demotion.py supervisor.py wal.py) \
 		tests/deployment/test_start_failures.py tests/deployment/test_revoked_access.py
 
 lint: install-all

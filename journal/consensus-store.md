@@ -65,7 +65,7 @@ drove it from one process. The protocol between supervisors had to be designed:
 - **A cold start is two phases**, `prepare` (stop etcd, report the WAL's rank) and `start`, tied by
   an attempt ID that expires. A later attempt supersedes an earlier one, so two drivers are safe.
 - **It needs f+2 reports, not all.** A write is on f+1 disks, so f+2 reports include two of them and
-  one is current. For three nodes that is all; five nodes restart with four.
+  one is current. For three nodes that is all; five nodes restart with four. One fewer is enough after a [demotion](demotion.md).
 - **The fifth node may be running**, and can then stand in for one vote of the started majority. A
   group with only the highest log is unsafe there, so it must contain the two highest.
   `test_cold_start.py` checks every placement of a write.

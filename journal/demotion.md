@@ -64,7 +64,17 @@ It transfers the preallocated part of the last segment too, up to 64 MB of zeros
 `test_cold_start_enumeration.py` stops a model of Raft at each step of demotions, returns and cancellations, with 3 and 5 coordinators, and tries every
 combination of conditions; with three, also every earlier image of the old disk. The absent member runs and votes. `test_demotion.py` uses real members.
 
-@@MEASURED@@
+Three whole nodes on three cores of a busy machine, without boxes; one node paused, so that each request to it times out. The demotion showed in the status after 35 s.
+The time is from the signal to a survivor until a task submission is answered, three runs each:
+
+| The survivor | Seconds |
+| --- | --- |
+| Stops cleanly and starts | 8.2 to 8.5 |
+| Is killed and starts | 7.8 to 7.9 |
+| The same, with an empty disk | 7.9 to 8.3 |
+
+Those logs were short. Reading a full 64 MB segment of an idle cluster's 189,000 entries added 4.1 s, and adds 1.6 s since only the last hard state is parsed.
+Rewriting it for a copy takes 3.5 s. The `repair` scenario of the independent check had 3,237 receipts and 1,020 versions through four demotions and eight restarts, and no violation.
 
 ## Costs
 

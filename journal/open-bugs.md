@@ -16,18 +16,15 @@ and "Proof" that the journal shows two cases that no rule can tell apart, or a b
 | K19 | Slow receipts add sums | `leadership/test_pools.py::test_slow_receipts_add_no_sums_to_a_congested_link` | Yes |
 | K28 | A gateway's restart discards partial uploads | `gateway/test_power_loss.py::test_partial_upload_resumes_after_a_restart` | On paper |
 | K38 | Memory grows for an hour; no leak is established | None | No |
-| 1.16 | A cold start needs all five coordinators | `consensus/test_cold_start.py::test_four_of_five_restart_during_growth_with_a_disk_from_three_voters` | On paper |
 | 4.4 | One aggregation exceeds the memory budget | `aggregator/test_rounds.py::test_one_aggregation_fits_the_memory_budget` | Yes |
 | 4.11 | A late box has no partners | `core/test_min_sum_size.py::test_last_box_has_partners_after_a_slow_box_of_another_site_vanishes` | Proof |
 | 7.64 | A hung import delays a lease | `agent/test_process_limits.py::test_lease_does_not_wait_for_a_hung_check` | On paper |
 | 7.89 | Rounds exceed `target_updates` | `scheduling/test_share.py::test_max_leases_keeps_rounds_near_target_updates` | Yes |
-| 7.92 | Two slow senders block copies | `storage/test_slow_senders.py::test_copy_overtakes_those_of_two_slow_senders` | No |
 | 7.122 | A hung dataset stops bundles | `agent/test_file_faults.py::test_bundle_trains_while_another_dataset_hangs` | On paper |
 | 7.133 | `target_updates` costs a share | `scheduling/test_early_seals.py::test_surplus_of_a_task_with_target_updates_yields_to_another_share` | Yes |
 | 7.262 | `abort_seconds` costs versions or the share | `scheduling/test_aborts.py::test_box_without_suspension_waits_for_the_start_of_an_aborted_round`, `test_task_whose_leases_nearly_fill_abort_seconds_keeps_its_share` | Yes, for the share |
 | 7.274 | Suspensions cost the share at `max_leases` | `scheduling/test_known_misses.py::test_workload_keeps_the_share` | Yes |
 | 7.291 | Changes of a task cost its share | `scheduling/test_aborts.py::test_changes_that_discard_little_of_the_fleets_time_are_repaid` | Yes |
-| 7.301 | A slow submission times out | `client/test_stalled_transfers.py::test_upload_waits_for_a_replication_at_150_kb_per_second` | No |
 | 7.318 | A raised `min_boxes` stalls a reserved sum's round | `core/test_raised_min_boxes.py::test_other_boxes_publish_after_a_reserved_update_gets_an_unreachable_min_boxes` | Yes |
 | 7.325 | A restore is refused after a downgrade | `deployment/test_restore_sequences.py::test_restore_accepts_current_records_after_a_downgrade` | Yes |
 | 7.345 | A moved box's lease waits | `gateway/test_held_updates.py::test_grant_of_a_later_version_releases_the_boxs_rejected_update` | No |

@@ -8,25 +8,19 @@
 - **Fix.** Each report carries the member's ID and its member lists, replayed from etcd's snapshot and WAL
   (`wal.py`, `configuration.py`). `groups.py` starts a group only if every member that could win an election
   provably holds all committed writes. If too few voters have their disk, as with two voters during a rejoin
-  and one empty disk, the damaged one starts empty under its old member ID, which is an old disk's role.
+  and one empty disk, the damaged one first receives a copy of the highest log. At first it started empty under its old member ID.
 - **Tests.** `test_cold_start_enumeration.py` stops a model of Raft at each step of rejoins, growth and
   shrinking, with every combination of current, old, empty, pre-restore, unreadable and absent nodes. In
   `test_outages.py`, `test_added_coordinator_does_not_count_before_it_votes` and
   `test_one_of_two_voters_restarts_with_an_empty_disk` fail at 92ef98a. `test_wal.py` compares the lists with etcd's.
 - **Cost.** Lomara also parses etcd's `.snap` files. Without them, or for the report of an earlier release's
   supervisor, it assumes that the node list names the voters, as before.
-- **Limits.** Five nodes that were once three wait for all five if one is joining and a reported disk dates from
-  three voters: that disk and the absent member might be a majority of the old configuration. By reasoning, one
-  case stays unprovable: an absent member that still runs, cut off since before the growth, could get the vote of
-  a member that starts empty. That takes three faults of five at once, and the link must heal during the election.
 - **Failed attempts.** The model rejected three drafts. They ignored that an absent member can campaign with a
   configuration between two reported ones, that a member that starts empty votes for any log, and that a rejoined
   node holds writes under a new ID.
-- **The wait for all five is open.** The old disk's member is needed for the quorum, and as soon as it runs it can vote
+- **The first fix waited for all five** if one was joining and a disk dated from three voters. That disk's member is needed for the quorum, and as soon as it runs it can vote
   for the absent one, whose log may be as old. Three ways around that were rejected by reasoning. Started empty, it votes
   for any log. Blocking the absent member needs its certificate's serial, which no supervisor knows. Making the highest
-  log the sole voter begins a new history with one copy, and revokes the leases. Once the operator has made sure that the
-  absent node is off, `lomara cluster recover` resumes the highest logs: `test_recovery_during_growth_resumes_the_highest_logs`.
-- **A fourth way is untried.** The old disk's member could first receive a copy of the highest log, with its own ID written into
-  the WAL. It would then refuse the absent member its vote. That needs a transfer of etcd's files between supervisors, and a model
-  of the copied term and vote. A mistake there loses writes, whereas the wait loses none.
+  log the sole voter begins a new history with one copy, and revokes the leases.
+- **A fourth way ended that wait:** the [copy of the highest log](../demotion.md), with which the member refuses the absent one its vote.
+  `test_four_of_five_restart_during_growth_with_a_disk_from_three_voters` checks it, and the enumeration has no exception left.

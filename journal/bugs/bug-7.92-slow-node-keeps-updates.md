@@ -1,6 +1,6 @@
 # 7.92: a task whose updates were on a node with a slow link waited for it
 
-Fixed, except for the copies of two slow senders. In `92ef98a` it is hidden by 7.70.
+Fixed. In `92ef98a` it is hidden by 7.70.
 
 - **Found by** the tester of the health changes, a model.
 - **Symptom.** After the fix of 7.70, in two of three runs of its case, a task with 6 s rounds and four boxes
@@ -23,5 +23,6 @@ Fixed, except for the copies of two slow senders. In `92ef98a` it is hidden by 7
   although the leader never told the workers of a faster node, so the second now reads the leader's orders.
   With the third fix reverted in the leader, four cases of the second fail. Reverted in the worker, the first's probe test fails.
 - **Limits.** The first sum is overdue only after 30 s plus 1 s for each 2 MB. More than f slow nodes that all have work keep it.
-- **Open.** Two slow senders fill both budgets for incoming copies:
-  `test_copy_overtakes_those_of_two_slow_senders` is a strict xfail.
+- **Fourth fix.** Two slow senders filled both budgets for incoming copies. A slow copy that finds the second budget full now continues in an unnamed
+  file, and reserves memory again once it is complete. If that file cannot be written, it keeps its memory. Aborting the copy was rejected because every link may be slow,
+  and a budget for each sender because memory would grow with the cluster. `test_copy_overtakes_those_of_any_number_of_slow_senders` checks plain and striped copies over sockets.

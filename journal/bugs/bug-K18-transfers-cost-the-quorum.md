@@ -26,5 +26,7 @@ None was kept.
 - A limit that is always on kept the quorum, but its first version took 51 or 65 s instead of 37 s, which is a longer delay than the elections caused. It also cannot tell
   a queue of its own from one of other traffic, so by design it would starve transfers on a hospital's busy link. That was not measured.
 - A longer timeout would add about 3 s to each failover that loses etcd's leader, and the checks of the quorum would have to be lengthened too.
+- With every link stalled for 1.5 s, 20 of 20 stalls ended the term, and in the ten logged ones the leader gave up by itself, at its write timeout of 1.5 s. So pacing and
+  etcd's timeout are not enough: that timeout must grow too, and it is also how a leader that is cut off releases its workers. That was not tried.
 
 `--separate-coordinators` avoids the problem. `faults/test_queued_links.py` is a strict xfail. It delays all links equally, so pacing would need another test.
