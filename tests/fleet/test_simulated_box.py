@@ -31,7 +31,9 @@ async def test_lease_trains_and_is_recorded():
     async with ScriptedWorker().serve() as worker, worker.create_connector() as connector:
         worker.model = bytes(CATALOG.create_initial_model("staffing"))
         worker.time_scale, worker.heartbeat_seconds = 100, 500
-        context = ShardContext(connector, CATALOG, events.append, WorkloadClock(time.time(), 100))
+        context = ShardContext(
+            connector, CATALOG, WORKLOAD.fleet, events.append, WorkloadClock(time.time(), 100)
+        )
         box = FleetBox(SPEC, context)
         box.start()
         await worker.welcome_box()
@@ -51,7 +53,9 @@ async def test_dropout_ends_leases_without_closing_the_connection():
     events: list[history.Event] = []
     async with ScriptedWorker().serve() as worker, worker.create_connector() as connector:
         worker.model = bytes(CATALOG.create_initial_model("staffing"))
-        context = ShardContext(connector, CATALOG, events.append, WorkloadClock(time.time(), 1))
+        context = ShardContext(
+            connector, CATALOG, WORKLOAD.fleet, events.append, WorkloadClock(time.time(), 1)
+        )
         box = FleetBox(replace(SPEC, outages=((0, 1000),)), context)
         box.start()
         await worker.welcome_box()

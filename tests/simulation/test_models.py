@@ -15,6 +15,7 @@ from lomara.protocol.tasks import Member
 from lomara.protocol.tensors import allocate_buffer, describe_model, parse_layout, view_tensors
 from lomara.simulation.models import ModelCatalog, PaddingChecker, compute_model_sketch
 from lomara.simulation.models.data import FederatedDataset
+from lomara.simulation.models.encodings import create_encoder
 from lomara.simulation.models.families import FAMILIES
 from lomara.simulation.models.network import Network, initialize_head, initialize_trunk
 from lomara.simulation.models.padding import PADDING_TENSOR
@@ -59,7 +60,9 @@ def publish_round(model, terms, total_weight=None):
 
 def check_round_padding(previous, published, leases):
     weights = [term.factor for _, term in leases.values()]
-    return PaddingChecker().check_version(previous, published, list(leases), weights, sum(weights))
+    length = view_tensors(previous).get(PADDING_TENSOR, np.zeros(0)).size
+    checker = PaddingChecker(create_encoder(length, "native", None))
+    return checker.check_version(previous, published, list(leases), weights, sum(weights))
 
 
 def measure_sketch_error(previous, published, leases, task):

@@ -13,6 +13,7 @@ from lomara.protocol.tensors import compute_digest, parse_layout, serialize_tens
 from lomara.protocol.tensors.layout import allocate_file
 from lomara.simulation.fleet.versions import HeldPrefix, PrefixCache
 from lomara.simulation.models import PaddingChecker
+from lomara.simulation.models.encodings import create_encoder
 from lomara.simulation.models.padding import (
     PADDING_TENSOR,
     create_initial_padding,
@@ -38,7 +39,12 @@ def aggregate_lease(model, state, lease, patch_bits):
     [(None, None), ("lost_residual", 3), ("other_update", 3), ("other_step", 3), ("one_level", 3)],
 )
 def test_checker_finds_the_first_wrong_version(fault, expected):
-    checker, model, state, wrong_number = PaddingChecker(), MODEL, None, None
+    checker, model, state, wrong_number = (
+        PaddingChecker(create_encoder(LENGTH, "native", None)),
+        MODEL,
+        None,
+        None,
+    )
     for number, patch_bits in enumerate([1.7, 0.5, 0.25, 0.5, None, 1.0], 1):
         current_fault, lease = fault if number == 3 else None, f"sim-1:{number}"
         state = None if current_fault == "lost_residual" else state

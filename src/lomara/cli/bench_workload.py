@@ -10,6 +10,7 @@ import typer
 from lomara.cli.fleet import DrainOption
 from lomara.cli.options import CellsOption, ProfileOption
 from lomara.cli.reporting import (
+    EncodingOption,
     FleetScaleOption,
     GatewaysOption,
     HistoryOption,
@@ -64,6 +65,7 @@ def run_bench_workload(
     ] = True,
     gateways: GatewaysOption = False,
     hold_seconds: HoldOption = None,
+    encoding: EncodingOption = None,
     fleet_scale: FleetScaleOption = 1.0,
     size_scale: SizeScaleOption = 1.0,
     time_scale: TimeScaleOption = 1.0,
@@ -87,6 +89,7 @@ def run_bench_workload(
         drain_seconds=drain_seconds,
         directory=directory,
         group_commit=group_commit,
+        encoding=encoding,
         gateway_hold_seconds=choose_hold_seconds(
             load_workload(workload, scale), gateways, hold_seconds
         ),
@@ -141,6 +144,7 @@ def drive_workload(
         Path, typer.Option("--history", help="Write this part of the history.")
     ],
     profile: ProfileOption = None,
+    encoding: EncodingOption = None,
     fleet_scale: FleetScaleOption = 1.0,
     size_scale: SizeScaleOption = 1.0,
     time_scale: TimeScaleOption = 1.0,
@@ -160,7 +164,7 @@ def drive_workload(
     from lomara.verification.history import Event, combine_histories, write_history
 
     scale = Scale(fleet_scale, size_scale, time_scale)
-    scaled_workload = load_workload(workload, scale)
+    scaled_workload = load_workload(workload, scale, encoding)
     clock = WorkloadClock(start_time, time_scale)
     if not clock.get_time() < scaled_workload.duration_seconds:
         raise LomaraError("invalid", f"with --start-time {start_time}, the workload has ended")

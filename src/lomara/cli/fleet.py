@@ -9,7 +9,7 @@ from typing import Annotated
 import typer
 
 from lomara.cli.options import DEFAULT_CLUSTER_DIRECTORY
-from lomara.cli.reporting import FleetScaleOption, SizeScaleOption, WorkloadArgument
+from lomara.cli.reporting import EncodingOption, FleetScaleOption, SizeScaleOption, WorkloadArgument
 from lomara.protocol.errors import LomaraError
 
 FleetOption = Annotated[
@@ -49,6 +49,7 @@ def run_fleet(
         str | None, typer.Option(help="The local IP address of every connection.")
     ] = None,
     drain_seconds: DrainOption = math.inf,
+    encoding: EncodingOption = None,
     fleet_scale: FleetScaleOption = 1.0,
     size_scale: SizeScaleOption = 1.0,
     time_scale: Annotated[float, typer.Option(help="The cluster's time scale.")] = 1.0,
@@ -73,7 +74,7 @@ def run_fleet(
         drain_seconds=drain_seconds,
         sites=tuple(site or ()),
     )
-    scaled_workload = load_workload(workload, Scale(fleet_scale, size_scale, time_scale))
+    scaled_workload = load_workload(workload, Scale(fleet_scale, size_scale, time_scale), encoding)
     if not profile.exists():
         raise LomaraError(
             "not_found",

@@ -29,7 +29,10 @@ _METRIC_LEGENDS = {
     "ingest_mb_per_second": "the bytes of those updates",
     "cpu_ms_per_update": "real CPU time of all servers, etcd included",
     "box_upload_mb_per_second": "sent by all boxes before the drain",
-    "box_download_mb_per_second": "the models of all leases",
+    "box_download_mb_per_second": "the models and patches of all leases",
+    "first_download_mb_per_second": "their part in each box's first lease of a task",
+    "upload_fraction": "an update's bytes, over its float32 size",
+    "download_fraction": "the same of the later downloads, for each update",
     "central_ingress_mb_per_second": "into the consortium's own nodes",
     "central_egress_mb_per_second": "out of them",
     "cpu_seconds_per_gb": "the servers' CPU time again, over the updates' bytes",
@@ -142,6 +145,9 @@ def _format_metrics(report: Report) -> dict[str, str]:
         "cpu_ms_per_update": _format_number(report.cpu_ms_per_update, ",.2f"),
         "box_upload_mb_per_second": _format_number(report.box_upload_mb_per_second, ",.2f"),
         "box_download_mb_per_second": _format_number(report.box_download_mb_per_second, ",.2f"),
+        "first_download_mb_per_second": _format_number(report.first_download_mb_per_second, ",.2f"),
+        "upload_fraction": _format_number(report.upload_fraction, ".4f"),
+        "download_fraction": _format_number(report.download_fraction, ".4f"),
         "central_ingress_mb_per_second": _format_traffic(
             report.central_ingress_mb_per_second, report.box_upload_mb_per_second
         ),

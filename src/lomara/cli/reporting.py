@@ -9,6 +9,7 @@ import typer
 
 from lomara.cli.output import print_warning
 from lomara.protocol.errors import LomaraError
+from lomara.protocol.tasks import Encoding
 
 if TYPE_CHECKING:
     from lomara.simulation.workload import Workload
@@ -25,6 +26,9 @@ SizeScaleOption = Annotated[
 ]
 TimeScaleOption = Annotated[
     float, typer.Option("--time-scale", help="Runs this many times faster.")
+]
+EncodingOption = Annotated[
+    Encoding | None, typer.Option("--encoding", help="Replaces every task's encoding.")
 ]
 ReportOption = Annotated[Path | None, typer.Option("--report", help="Write the report as JSON.")]
 HistoryOption = Annotated[

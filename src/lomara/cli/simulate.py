@@ -9,6 +9,7 @@ import typer
 
 from lomara.cli.output import print_warning
 from lomara.cli.reporting import (
+    EncodingOption,
     FleetScaleOption,
     GatewaysOption,
     HistoryOption,
@@ -26,6 +27,7 @@ from lomara.protocol.cells import MAX_CELL_COUNT
 
 def simulate_workload(
     workload_name: WorkloadArgument,
+    encoding: EncodingOption = None,
     fleet_scale: FleetScaleOption = 1.0,
     size_scale: SizeScaleOption = 1.0,
     time_scale: TimeScaleOption = 1.0,
@@ -61,7 +63,7 @@ def simulate_workload(
     from lomara.verification.report import create_report
 
     scale = Scale(fleet_scale, size_scale, time_scale)
-    workload = load_workload(workload_name, scale)
+    workload = load_workload(workload_name, scale, encoding)
     servers = ServerCapacity(server_spool_gb, server_mbps, server_leases_per_second)
     hold_seconds = choose_hold_seconds(workload, gateways, hold_seconds)
     require_writable(report_path, history_path)

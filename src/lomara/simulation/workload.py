@@ -11,7 +11,8 @@ from msgspec.structs import replace
 
 from lomara.protocol.box import SuspendedCount
 from lomara.protocol.errors import LomaraError
-from lomara.protocol.tasks import TaskSpec
+from lomara.protocol.quantization import choose_default_rate
+from lomara.protocol.tasks import Encoding, TaskSpec
 from lomara.protocol.values import (
     Name,
     NonNegativeFloat,
@@ -77,6 +78,10 @@ class Fleet(Table, frozen=True):
     sample_count_sigma: Spread = 0.0
     speed_sigma: Spread = 0.0
     borrow_uplink: bool = False  # As the site policy's key, on every box.
+    # Of a model's float32 bytes, on a box of median speed: encoding a `quantized` update, and
+    # applying one patch.
+    encode_mb_per_second: PositiveFloat = 300.0
+    patch_mb_per_second: PositiveFloat = 800.0
 
     @property
     def box_count(self) -> int:
@@ -86,6 +91,11 @@ class Fleet(Table, frozen=True):
     def dropout_rate(self) -> float:
         """The constant hazard of an online box, per second."""
         return -math.log1p(-self.dropout_probability) / DROPOUT_PERIOD_SECONDS
+
+    def compute_codec_seconds(self, model_bytes: int, patch_count: int) -> float:
+        """Return what a `quantized` lease spends on its patches and its update, at median speed."""
+        seconds_per_mb = 1 / self.encode_mb_per_second + patch_count / self.patch_mb_per_second
+        return model_bytes / 1e6 * seconds_per_mb
 
 
 class Dataset(Table, frozen=True):
@@ -118,6 +128,8 @@ class WorkloadTask(Table, frozen=True):
     merge_family: Name | None = None
     true_cluster: Name | None = None
     min_work_fraction: Fraction = 1.0
+    encoding: Encoding = "native"
+    bits_per_parameter: Annotated[float, Meta(ge=0.01, le=16)] | None = None
 
     @property
     def update_bytes(self) -> int:
@@ -195,15 +207,39 @@ def find_workload(path_or_name: str | Path) -> Path:
     )
 
 
-def load_workload(path_or_name: str | Path, scale: Scale | None = None) -> Workload:
+def load_workload(
+    path_or_name: str | Path, scale: Scale | None = None, encoding: Encoding | None = None
+) -> Workload:
     """Read, scale and validate a workload file or a built-in workload."""
     path = find_workload(path_or_name)
-    workload = scale_workload(load_toml(path, Workload), scale or Scale())
+    workload = scale_workload(set_encoding(load_toml(path, Workload), encoding), scale or Scale())
     try:
         validate_workload(workload)
     except LomaraError as error:
         raise LomaraError(error.code, f"{path}: {error.message}") from None
     return workload
+
+
+def set_encoding(workload: Workload, encoding: Encoding | None) -> Workload:
+    """Replace every task's encoding unless it is None, and give each `quantized` task a rate.
+
+    The rate follows the unscaled min_updates, so that a smaller fleet has the same transfers.
+    """
+    tasks = []
+    for task in workload.tasks:
+        if encoding not in (None, task.encoding):
+            task = replace(task, encoding=encoding, bits_per_parameter=None)
+        if task.encoding == "quantized" and task.bits_per_parameter is None:
+            counts = [other.min_updates for other in _list_family(workload, task) or [task]]
+            task = replace(task, bits_per_parameter=choose_default_rate(min(counts)))
+        tasks.append(task)
+    return replace(workload, tasks=tuple(tasks))
+
+
+def _list_family(workload: Workload, task: WorkloadTask) -> list[WorkloadTask]:
+    if task.merge_family is None:
+        return []
+    return [other for other in workload.tasks if other.merge_family == task.merge_family]
 
 
 def scale_workload(workload: Workload, scale: Scale) -> Workload:
@@ -233,16 +269,18 @@ def scale_workload(workload: Workload, scale: Scale) -> Workload:
         )
         for task in workload.tasks
     )
-    return replace(workload, fleet=replace(workload.fleet, classes=classes), tasks=tasks)
+    fleet = replace(
+        workload.fleet,
+        classes=classes,
+        encode_mb_per_second=workload.fleet.encode_mb_per_second * size,
+        patch_mb_per_second=workload.fleet.patch_mb_per_second * size,
+    )
+    return replace(workload, fleet=fleet, tasks=tasks)
 
 
 def create_task_spec(workload: Workload, task: WorkloadTask) -> TaskSpec:
     """Return what the task's tenant submits. It omits true_cluster."""
-    family = [
-        other
-        for other in workload.tasks
-        if task.merge_family is not None and other.merge_family == task.merge_family
-    ]
+    family = _list_family(workload, task)
     return TaskSpec(
         name=task.name,
         tenant=task.tenant,
@@ -257,6 +295,8 @@ def create_task_spec(workload: Workload, task: WorkloadTask) -> TaskSpec:
         max_staleness=task.max_staleness,
         max_leases=task.max_leases,
         min_work_fraction=task.min_work_fraction,
+        encoding=task.encoding,
+        bits_per_parameter=task.bits_per_parameter,
         merge_family=task.merge_family,
         merge_size=max(1, sum(other.start_seconds == task.start_seconds for other in family)),
         head_tensors=HEAD_TENSORS if task.merge_family else (),
@@ -320,9 +360,11 @@ def _validate_task(workload: Workload, task: WorkloadTask) -> None:
             f"{label}: stop_seconds={task.stop_seconds:g} must be after "
             f"start_seconds={task.start_seconds:g}",
         )
+    if task.bits_per_parameter is not None and task.encoding != "quantized":
+        raise LomaraError("invalid", f'{label}: bits_per_parameter needs encoding = "quantized"')
     if task.merge_family is not None:
-        first = next(other for other in workload.tasks if other.merge_family == task.merge_family)
-        for key in ("dataset", "model", "update_mb"):
+        first = _list_family(workload, task)[0]
+        for key in ("dataset", "model", "update_mb", "encoding", "bits_per_parameter"):
             if getattr(task, key) != getattr(first, key):
                 raise LomaraError(
                     "invalid",

@@ -83,7 +83,14 @@ def _list_demands(
         family_size = family_sizes[task.merge_family] if task.merge_family else 1
         usage = seconds / (run.end.time - WARM_UP_SECONDS) / family_size
         key = (
-            *(task.dataset, task.update_mb, task.compute_units, task.uplink_mbps, task.max_leases),
+            *(
+                task.dataset,
+                task.mean_upload_mb,
+                task.mean_download_mb,
+                task.compute_units,
+                task.uplink_mbps,
+                task.max_leases,
+            ),
             *(task.train_seconds, task.round_seconds, task.max_staleness, family_size),
             *(f"{value:.4g}" for value in (weight, slots, usage)),
         )
@@ -197,7 +204,7 @@ class _Program:
         fractions = average(eligibility.uplink_fractions[:, index])
         if task.uplink_mbps is None:
             fractions = np.maximum(fractions, _SLICE_FRACTIONS)
-        upload_seconds = task.update_mb * 8 / (fractions * uplink_mbps)
+        upload_seconds = task.mean_upload_mb * 8 / (fractions * uplink_mbps)
         seconds = average(eligibility.fixed_seconds[:, index]) + upload_seconds
         # A box that borrows needs a lease's uplink only during its upload.
         held_fractions = np.where(self._is_borrower[boxes, None], upload_seconds / seconds, 1)

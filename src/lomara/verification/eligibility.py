@@ -56,13 +56,14 @@ def compute_eligibility(run: Run) -> Eligibility:
         for dataset in {task.dataset for task in tasks}
     }
     holds_dataset = np.array([holders[task.dataset] for task in tasks], bool)
-    megabits = np.array([task.update_mb * 8 for task in tasks])
+    megabits = np.array([task.mean_upload_mb * 8 for task in tasks])
+    download_megabits = np.array([task.mean_download_mb * 8 for task in tasks])
     task_compute = np.array([task.compute_units for task in tasks])
     task_uplink = np.array([task.uplink_mbps or 0.0 for task in tasks])
     round_seconds = np.array([task.round_seconds for task in tasks])
     limit_seconds = round_seconds * [task.max_staleness + 1 for task in tasks]
 
-    fixed_seconds = megabits / downlink_mbps + [task.train_seconds for task in tasks]
+    fixed_seconds = download_megabits / downlink_mbps + [task.train_seconds for task in tasks]
     lease_seconds = fixed_seconds + megabits / np.where(task_uplink > 0, task_uplink, uplink_mbps)
     # A slow box omits the training that does not fit, down to min_work_fraction.
     excess_seconds = (lease_seconds - limit_seconds).clip(0)

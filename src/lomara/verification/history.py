@@ -39,8 +39,6 @@ class BoxDown(Line, tag="box_down"):
 
 
 class TaskStart(Line, tag="task_start"):
-    """Construct it as `TaskStart(time, task.name, tenant_weight, **asdict(task))`."""
-
     task: str
     tenant_weight: PositiveFloat
     tenant: str
@@ -62,6 +60,19 @@ class TaskStart(Line, tag="task_start"):
     true_cluster: str | None = None
     min_work_fraction: float = 1.0
     quality: float | None = None  # Of version 0, on held-out data.
+    encoding: str = "native"
+    bits_per_parameter: float | None = None
+    # What the encoding declares for a lease's transfers, on average. None: update_mb.
+    upload_mb: NonNegativeFloat | None = None
+    download_mb: NonNegativeFloat | None = None
+
+    @property
+    def mean_upload_mb(self) -> float:
+        return self.update_mb if self.upload_mb is None else self.upload_mb
+
+    @property
+    def mean_download_mb(self) -> float:
+        return self.update_mb if self.download_mb is None else self.download_mb
 
 
 class TaskStop(Line, tag="task_stop"):
@@ -105,6 +116,8 @@ class LeaseEnd(Line, tag="lease_end", omit_defaults=True):
     # On a box that borrows uplink: (time, Mbps) for each change of the upload's rate limit.
     # A last rate of 0 ends the upload.
     upload_rates: list[tuple[float, NonNegativeFloat]] | None = None
+    upload_bytes: NonNegativeInt | None = None  # None: the task's upload_mb.
+    download_bytes: NonNegativeInt | None = None  # None: the whole model.
 
 
 class LeaseRefused(Line, tag="lease_refused"):

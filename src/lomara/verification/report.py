@@ -30,6 +30,7 @@ from lomara.verification.share import (
     compute_shares,
 )
 from lomara.verification.throughput import compute_mean_rate, compute_throughput
+from lomara.verification.traffic import measure_traffic
 
 MAX_LISTED_VIOLATIONS = 10
 
@@ -104,7 +105,11 @@ class Report(Struct, kw_only=True):
     updates_per_second: float
     ingest_mb_per_second: float
     box_upload_mb_per_second: float | None = None  # Complete uploads.
-    box_download_mb_per_second: float | None = None  # One model for each lease.
+    box_download_mb_per_second: float | None = None  # Models and patches.
+    first_download_mb_per_second: float | None = None  # In each box's first lease of a task.
+    # The bytes for each update, over update_mb. The second omits the first downloads.
+    upload_fraction: float | None = None
+    download_fraction: float | None = None
     central_ingress_mb_per_second: float | None = None
     central_egress_mb_per_second: float | None = None
     cpu_ms_per_update: float | None = None
@@ -159,12 +164,11 @@ def create_report(
     # A merged update is listed by each member task but was sent once.
     update_sizes: dict[str, float] = {}
     for version in run.versions:
-        update_sizes.update(dict.fromkeys(version.leases, run.tasks[version.task].update_mb))
+        update_sizes.update(dict.fromkeys(version.leases, run.tasks[version.task].mean_upload_mb))
     published_mb = sum(update_sizes.values())
     ack_latencies = np.maximum(0.0, leases.ack_times - leases.end_times)
     duration = run.end.time
-    sizes = np.array([run.tasks[start.tasks[0]].update_mb * 1e6 for start in leases.starts])
-    is_uploaded = leases.is_uploaded & (leases.end_times <= duration)
+    traffic = measure_traffic(run)
     return Report(
         is_broken=any(result.verdict == "broken" for result in promises.values()),
         promises=promises,
@@ -195,8 +199,11 @@ def create_report(
         cpu_ms_per_update=usage.cpu_seconds * 1e3 / len(update_sizes)
         if usage and update_sizes
         else None,
-        box_upload_mb_per_second=_compute_mb_rate(sizes[is_uploaded].sum(), duration),
-        box_download_mb_per_second=_compute_mb_rate(sizes.sum(), duration),
+        box_upload_mb_per_second=_compute_mb_rate(traffic.upload_mb * 1e6, duration),
+        box_download_mb_per_second=_compute_mb_rate(traffic.download_mb * 1e6, duration),
+        first_download_mb_per_second=_compute_mb_rate(traffic.first_download_mb * 1e6, duration),
+        upload_fraction=traffic.upload_fraction,
+        download_fraction=traffic.download_fraction,
         central_ingress_mb_per_second=_compute_mb_rate(run.end.central_ingress_bytes, duration),
         central_egress_mb_per_second=_compute_mb_rate(run.end.central_egress_bytes, duration),
         cpu_seconds_per_gb=_compute_cpu_per_gb(usage, published_mb),

@@ -34,6 +34,8 @@ class LeaseRecord(Struct, gc=False):
     # (time, uplink_mbps) of each later slice, which is 0 for a suspension.
     changes: list[tuple[float, float]] | None = None
     upload_rates: list[tuple[float, float]] | None = None
+    upload_bytes: int | None = None
+    download_bytes: int | None = None
 
 
 class Phase(Struct):
@@ -106,6 +108,7 @@ def index_history(events: Iterable[Event]) -> Run:
                 lease.end_time, lease.outcome = time, event.outcome
                 lease.sample_count, lease.sketch = event.sample_count, event.sketch
                 lease.upload_rates = event.upload_rates
+                lease.upload_bytes, lease.download_bytes = event.upload_bytes, event.download_bytes
         elif type(event) is history.Ack:
             if (lease := leases.get(event.lease)) is None:
                 run.unknown_acks.append(event)

@@ -17,6 +17,7 @@ from lomara.simulation.bench.traffic import TrafficMonitor
 from lomara.simulation.bench.versions import VersionObserver
 from lomara.simulation.clock import WorkloadClock
 from lomara.simulation.models import ModelCatalog
+from lomara.simulation.sizes import create_task_start
 from lomara.simulation.workload import (
     Scale,
     Workload,
@@ -138,7 +139,7 @@ class WorkloadDriver:
             await call_in_thread(self.client.submit_task, spec, self._models.pop(name))
             self._submitted_tasks.append(name)
             tenant_weight = self._tenant_weights[task.tenant]
-            line = history.TaskStart(clock.get_time(), name, tenant_weight, **asdict(task))
+            line = create_task_start(clock.get_time(), task, tenant_weight)
             self._record(replace(line, quality=quality))
         if task.stop_seconds is not None and task.stop_seconds < self.workload.duration_seconds:
             await clock.sleep_until(task.stop_seconds)

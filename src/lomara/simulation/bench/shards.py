@@ -10,6 +10,7 @@ from typing import Self
 from msgspec.structs import asdict
 
 from lomara.protocol.errors import LomaraError
+from lomara.protocol.tasks import Encoding
 from lomara.runtime.children import create_module_command, get_group_options, start_child
 from lomara.runtime.files import read_last_line
 from lomara.runtime.process import count_usable_cores
@@ -32,11 +33,17 @@ class LocalFleet:
     """As a context manager, kills the shards that are still running."""
 
     def __init__(
-        self, directory: Path, shard_count: int, cores: Collection[int], drain_seconds: float
+        self,
+        directory: Path,
+        shard_count: int,
+        cores: Collection[int],
+        drain_seconds: float,
+        encoding: Encoding | None = None,
     ) -> None:
         self.history_paths = [directory / f"shard-{index}.jsonl" for index in range(shard_count)]
         self._cores = cores
         self._drain_seconds = drain_seconds
+        self._encoding = encoding
         self._shards: list[subprocess.Popen[bytes]] = []
 
     def __enter__(self) -> Self:
@@ -58,6 +65,8 @@ class LocalFleet:
                 "drain_seconds": self._drain_seconds,
                 **asdict(scale),
             }
+            if self._encoding is not None:
+                options["encoding"] = self._encoding
             if box_count > _MAX_BOXES_PER_ADDRESS:
                 options["source_address"] = f"127.1.{index // 250}.{index % 250 + 1}"
             command = create_module_command("lomara", "fleet", str(workload_path.resolve()))

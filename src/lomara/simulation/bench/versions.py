@@ -2,7 +2,6 @@
 
 import asyncio
 import bisect
-from collections import defaultdict
 from typing import NamedTuple
 
 from lomara.client import Client
@@ -37,13 +36,14 @@ class VersionObserver:
         self._offsets: list[tuple[float, float]] = []  # (cluster time, workload time minus it)
         self._queues: dict[str, asyncio.Queue[_Observation]] = {}  # By task.
         self._models: dict[str, tuple[int, memoryview]] = {}  # The last pulled, with its number.
-        self._checkers: defaultdict[str, PaddingChecker] = defaultdict(PaddingChecker)  # By task.
+        self._checkers: dict[str, PaddingChecker] = {}  # By task.
         self._latest_numbers: dict[str, int] = {}  # Of the tasks that are not closed.
         self.qualities: dict[str, float] = {}  # Of each task's last pulled model.
 
     def add_task(self, task: str, initial_model: memoryview) -> None:
         self._latest_numbers[task], self._queues[task] = 0, asyncio.Queue()
         self._models[task] = (0, initial_model)
+        self._checkers[task] = self._catalog.create_checker(task)
         self.qualities[task] = self._evaluate(task, initial_model)
 
     def close_task(self, task: str, last_number: int) -> bool:
@@ -136,7 +136,7 @@ class VersionObserver:
                 manifest.rounding,
             )
         else:  # A recovery also discards the server's residual.
-            self._checkers[task] = PaddingChecker()
+            self._checkers[task] = self._catalog.create_checker(task)
         line.quality = self._evaluate(task, model)
         self.qualities[task] = line.quality
         return line

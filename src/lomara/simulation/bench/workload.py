@@ -12,6 +12,7 @@ from pathlib import Path
 from typing import Any
 
 from lomara.protocol.errors import LomaraError
+from lomara.protocol.tasks import Encoding
 from lomara.runtime.concurrency import run_with_background
 from lomara.runtime.process import count_usable_cores
 from lomara.simulation.bench.driver import WorkloadDriver
@@ -54,6 +55,7 @@ class BenchOptions:
     drain_seconds: float = math.inf
     directory: Path | None = None  # Keeps disks and logs. None: a temporary directory.
     group_commit: bool = True
+    encoding: Encoding | None = None  # None: each task's own.
     drive_faults: FaultSchedule | None = None  # None: the workload's node faults.
     partitionable: bool = False  # Whether drive_faults needs the partition proxy.
     gateway_hold_seconds: float | None = None  # None: no site has a gateway.
@@ -65,7 +67,7 @@ def run_workload(
     path_or_name: str | Path, scale: Scale, options: BenchOptions
 ) -> tuple[Report, list[Event]]:
     """Return the report and the history. No process outlives the call."""
-    workload = load_workload(path_or_name, scale)
+    workload = load_workload(path_or_name, scale, options.encoding)
     box_count = workload.fleet.box_count
     aggregator_count = options.aggregator_count or options.coordinator_count
     shard_count = options.shard_count or choose_shard_count(box_count, scale.time_scale)
@@ -94,7 +96,9 @@ def run_workload(
                 time_scale=scale.time_scale,
                 group_commit=options.group_commit,
             ) as injector,
-            LocalFleet(directory, shard_count, cores, options.drain_seconds) as fleet,
+            LocalFleet(
+                directory, shard_count, cores, options.drain_seconds, options.encoding
+            ) as fleet,
         ):
             profiles = injector.cluster.directory
             fleet.launch(find_workload(path_or_name), box_count, scale, profiles.fleet_directory)

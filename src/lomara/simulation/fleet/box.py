@@ -19,6 +19,7 @@ from lomara.simulation.fleet.versions import HeldPrefix
 from lomara.simulation.fleet.work import SimulatedWork, SketchedUpdate
 from lomara.simulation.models import ModelCatalog
 from lomara.simulation.population import SimulatedBox
+from lomara.simulation.workload import Fleet
 from lomara.verification import history
 
 # A transfer ends on time with bursts of any length, so bursts are long to save wake-ups. Their
@@ -35,6 +36,7 @@ class ShardContext:
 
     connector: Connector
     catalog: ModelCatalog
+    fleet: Fleet
     record: history.Recorder
     clock: WorkloadClock  # Stays at 0 until the shard is given its start time.
 
@@ -61,6 +63,7 @@ class FleetBox(BoxHost):
         _set_chunk_seconds(self.box.uplink, context.clock, bool(spec.throttles))
         self._runner: asyncio.Task[None] | None = None
         self._uploads: dict[str, SketchedUpdate] = {}  # By lease.
+        self._cached_works: dict[str, SimulatedWork] = {}  # By lease.
         self._held_versions: dict[tuple[str, ...], HeldPrefix] = {}
         self._upload_rates: dict[str, list[tuple[float, float]]] = {}  # By lease.
         self._slice_time: float | None = None  # Of slices whose rates are about to change.
@@ -127,10 +130,12 @@ class FleetBox(BoxHost):
     # BoxHost
 
     def create_work(self, grant: Grant) -> Work:
-        return SimulatedWork(self._context.catalog, self._spec, grant, self._context.clock)
+        context = self._context
+        return SimulatedWork(context.catalog, context.fleet, self._spec, grant, context.clock)
 
     def open_version_cache(self, grant: Grant, work: Work) -> VersionCache:
         assert isinstance(work, SimulatedWork)
+        self._cached_works[grant.lease] = work
         return work.open_cache(self._held_versions)
 
     def record_refusal(self, grant: Grant, reason: str) -> None:
@@ -166,6 +171,7 @@ class FleetBox(BoxHost):
 
     def record_lease_end(self, grant: Grant, outcome: Outcome, error_type: str | None) -> None:
         update = self._uploads.pop(grant.lease, None)
+        work = self._cached_works.pop(grant.lease, None)
         self._context.record(
             history.LeaseEnd(
                 self._get_time(),
@@ -174,6 +180,8 @@ class FleetBox(BoxHost):
                 update.sample_count if update else None,
                 update.sketches if update else None,
                 self._upload_rates.pop(grant.lease, None),
+                update.size if update and grant.encoding != "native" else None,
+                work.download_bytes if work else None,
             )
         )
 

@@ -65,6 +65,7 @@ async def run_shard(workload: Workload, profile: Profile, options: ShardOptions)
         context = ShardContext(
             connector,
             catalog,
+            workload.fleet,
             writer.record,
             WorkloadClock(math.inf, options.time_scale),
         )

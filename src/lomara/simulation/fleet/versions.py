@@ -26,6 +26,7 @@ class PrefixCache:
         prefix_size: int,
     ) -> None:
         """`held` is the box's, by job. model_prefix receives the first prefix_size bytes."""
+        self.patch_bytes = self.patch_count = 0
         self._held = held
         self._key = (*(member.task for member in grant.members), *grant.task_ids)
         self._grant = grant
@@ -39,10 +40,12 @@ class PrefixCache:
 
     def consume_patch(self, index: int, part: memoryview) -> None:
         """The model's header is longer than the framing of its tensors' records in a patch."""
+        self.patch_bytes += len(part)
         prefix = self._patch_prefixes[index]
         prefix += part[: self._prefix_size - len(prefix)]
 
     async def apply_patches(self, sizes: Sequence[int]) -> None:
+        self.patch_count = len(sizes)
         base = self._held[self._key].content
         layout = parse_header(base[: get_header_size(base)])
         parts = iterate_patched_parts(base, layout, list(self._patch_prefixes.values()))

@@ -1,6 +1,7 @@
 """The local work of a simulated box: real training of a tiny model, stretched to its duration."""
 
 import asyncio
+import math
 import time
 from dataclasses import dataclass, field
 
@@ -10,6 +11,7 @@ from lomara.protocol.clock import ClusterClock
 from lomara.simulation.fleet.versions import HeldPrefix, PrefixCache
 from lomara.simulation.models import ModelCatalog
 from lomara.simulation.population import EVALUATION_TIME_FRACTION, SimulatedBox
+from lomara.simulation.workload import Fleet
 
 # Real seconds. A process's boxes train one after another, while NumPy is in the CPU cache.
 _TRAINING_INTERVAL_SECONDS = 0.5
@@ -53,26 +55,44 @@ class SimulatedWork:
     """Keeps only the trained tensors of the base model. Its padding is hashed and discarded."""
 
     def __init__(
-        self, catalog: ModelCatalog, box: SimulatedBox, grant: Grant, clock: ClusterClock
+        self,
+        catalog: ModelCatalog,
+        fleet: Fleet,
+        box: SimulatedBox,
+        grant: Grant,
+        clock: ClusterClock,
     ) -> None:
         self._job = catalog.get_job([member.task for member in grant.members])
+        self._fleet = fleet
+        self._clock = clock
         self._box = box
         self._grant = grant
         self._duration_seconds = clock.to_real_seconds(grant.train_seconds / box.speed)
         if not grant.train:
             self._duration_seconds *= EVALUATION_TIME_FRACTION
         self._model_prefix = bytearray()
+        self._model_bytes = 0  # Downloaded.
+        self._cache: PrefixCache | None = None
         self._countdown = Countdown()
 
+    @property
+    def download_bytes(self) -> int:
+        return self._model_bytes + (self._cache.patch_bytes if self._cache else 0)
+
     def consume_model(self, part: memoryview) -> None:
+        self._model_bytes += len(part)
         if (missing_size := self._job.prefix_size - len(self._model_prefix)) > 0:
             self._model_prefix += part[:missing_size]
 
     def open_cache(self, held: dict[tuple[str, ...], HeldPrefix]) -> PrefixCache:
-        return PrefixCache(held, self._grant, self._model_prefix, self._job.prefix_size)
+        self._cache = PrefixCache(held, self._grant, self._model_prefix, self._job.prefix_size)
+        return self._cache
 
     async def compute_result(self) -> WorkResult:
         grant, box, model = self._grant, self._box, self._model_prefix
+        if grant.quantization and self._cache:
+            seconds = self._fleet.compute_codec_seconds(grant.model_size, self._cache.patch_count)
+            self._duration_seconds += self._clock.to_real_seconds(seconds / box.speed)
         self._countdown.start(self._duration_seconds)
         if self._duration_seconds > 2 * _TRAINING_INTERVAL_SECONDS:
             await asyncio.sleep(-time.monotonic() % _TRAINING_INTERVAL_SECONDS)
@@ -88,6 +108,7 @@ class SimulatedWork:
                 grant.lease,
                 grant.work_fraction,
                 grant.measure_affinity,
+                grant.quantization.max_bytes if grant.quantization else math.inf,
             )
             result.update = SketchedUpdate(
                 update.parts,

@@ -1,5 +1,6 @@
 """The models of a workload's tasks, and the local work of a simulated box on them."""
 
+import math
 from collections.abc import Sequence
 from functools import cached_property, lru_cache
 from typing import NamedTuple
@@ -20,7 +21,7 @@ from lomara.protocol.tensors import (
     serialize_tensors,
     view_tensor,
 )
-from lomara.simulation.models.checker import compute_sketch
+from lomara.simulation.models.checker import PaddingChecker, compute_sketch
 from lomara.simulation.models.data import (
     HELD_OUT_SIZE,
     OUTPUT_SIZE,
@@ -28,6 +29,7 @@ from lomara.simulation.models.data import (
     Batch,
     FederatedDataset,
 )
+from lomara.simulation.models.encodings import UpdateEncoder, create_encoder
 from lomara.simulation.models.families import FAMILIES, Samples
 from lomara.simulation.models.network import (
     HEAD_TENSOR,
@@ -42,13 +44,12 @@ from lomara.simulation.models.network import (
 from lomara.simulation.models.padding import (
     PADDING_TENSOR,
     create_initial_padding,
-    get_padding_parts,
 )
 from lomara.simulation.workload import HEAD_TENSORS, Workload, WorkloadTask
 
 
 class SimulatedUpdate(NamedTuple):
-    parts: list[memoryview]  # Their concatenation is the update, in the native encoding.
+    parts: list[memoryview]  # Their concatenation is the update.
     size: int
     digest: str
     scalars: dict[str, dict[str, float]]  # By task: the base version on the box's data.
@@ -93,6 +94,11 @@ class _TaskGroup:
         return length
 
     @cached_property
+    def encoder(self) -> UpdateEncoder:
+        task = self._tasks[0]
+        return create_encoder(self.padding_length, task.encoding, task.bits_per_parameter)
+
+    @cached_property
     def dataset(self) -> FederatedDataset:
         # A task without true_cluster is unrelated to every other.
         keys = [task.true_cluster or index for index, task in enumerate(self._tasks)]
@@ -118,10 +124,9 @@ class JobModel:
             combine_member_tensors([group.tensor_types] * len(members), members)
         )
         self._trunk_entry = self._layout.tensors[TRUNK_TENSOR]
-        self._head_entries = [
-            self._layout.tensors[get_job_name(HEAD_TENSOR, member, members)] for member in members
-        ]
-        self.size = self._layout.size  # Of the model and of each update.
+        self._head_names = [get_job_name(HEAD_TENSOR, member, members) for member in members]
+        self._head_entries = [self._layout.tensors[name] for name in self._head_names]
+        self.size = self._layout.size  # Of the model, and of each `native` update.
         self.prefix_size = self.size - 4 * group.padding_length
 
     def train(
@@ -132,6 +137,7 @@ class JobModel:
         lease_id: str,
         work_fraction: float = 1.0,
         measure_affinity: bool = False,
+        max_bytes: float = math.inf,
     ) -> SimulatedUpdate:
         """Train on the box's data. The result depends on nothing but the arguments."""
         base = self._load_network(model)
@@ -144,18 +150,17 @@ class JobModel:
             max(1, round(STEP_COUNT * work_fraction)),
         )
         delta = Network(base.family, trained.trunk - base.trunk, trained.heads - base.heads)
-        prefix = bytearray(self._layout.header.ljust(self.prefix_size))
-        view_tensor(prefix, self._trunk_entry)[:] = delta.trunk
-        sketches = {}
-        for name, entry, head in zip(
-            self._task_names, self._head_entries, delta.get_heads(), strict=True
-        ):
-            view_tensor(prefix, entry)[:] = head
-            sketches[name] = compute_sketch(delta.trunk, head).tolist()
-        parts = [memoryview(prefix), *get_padding_parts(lease_id, self._group.padding_length)]
+        deltas = dict(zip(self._head_names, delta.get_heads(), strict=True))
+        parts, decoded = self._group.encoder.encode(
+            self._layout, deltas | {TRUNK_TENSOR: delta.trunk}, lease_id, max_bytes
+        )
+        sketches = {
+            task: compute_sketch(decoded[TRUNK_TENSOR], decoded[name]).tolist()
+            for task, name in zip(self._task_names, self._head_names, strict=True)
+        }
         return SimulatedUpdate(
             parts=parts,
-            size=self.size,
+            size=sum(map(len, parts)),
             digest=compute_digest(*parts),
             scalars=self._compute_scalars(base, data),
             affinity=base.measure_affinity(data, "cosine") if measure_affinity else None,
@@ -217,7 +222,7 @@ class ModelCatalog:
     def generate_datasets(self) -> None:
         """Generate all data now instead of on first use, which would block an event loop."""
         for group in self._groups.values():
-            _ = group.dataset
+            _ = group.dataset, group.encoder
 
     def create_initial_model(self, task_name: str) -> memoryview:
         """Return version 0 as a safetensors file. The members of a family share its trunk."""
@@ -231,6 +236,9 @@ class ModelCatalog:
         if group.padding_length:
             tensors[PADDING_TENSOR] = create_initial_padding(group.padding_length)
         return serialize_tensors(tensors)
+
+    def create_checker(self, task_name: str) -> PaddingChecker:
+        return PaddingChecker(self._get_group(task_name).encoder)
 
     def get_job(self, task_names: Sequence[str]) -> JobModel:
         """Return the model of the job with these members, in this order."""

@@ -4,6 +4,7 @@ The padding is recomputed in full from the lease IDs. The trained tensors are ch
 sketches: a few random projections of each delta, which aggregate exactly as the deltas do.
 """
 
+import math
 from collections.abc import Sequence
 from functools import cache
 
@@ -11,16 +12,15 @@ import numpy as np
 
 from lomara.protocol.api import VersionRounding
 from lomara.protocol.tensors import Array, Buffer, view_tensors
+from lomara.simulation.models.encodings import UpdateEncoder
 from lomara.simulation.models.network import HEAD_TENSOR, TRUNK_TENSOR
 from lomara.simulation.models.padding import (
     PADDING_TENSOR,
-    PERIOD,
     compute_padding_tolerance,
-    sum_padding_periods,
 )
 
 SKETCH_SIZE = 4
-_COMPARISON_LENGTH = 32 * PERIOD
+_MIN_BLOCK_LENGTH = 2**18
 
 
 @cache
@@ -43,7 +43,8 @@ def compute_model_sketch(model: Buffer) -> Array:
 class PaddingChecker:
     """Checks one task's consecutive versions. It repeats the rounding of a `quantized` task."""
 
-    def __init__(self) -> None:
+    def __init__(self, encoder: UpdateEncoder) -> None:
+        self._encoder = encoder
         # The server's exact padding is that of its last unrounded version, plus a periodic change.
         self._origin: Array | None = None
         self._change: Array | float = 0.0
@@ -67,9 +68,9 @@ class PaddingChecker:
         padding, factors = before[PADDING_TENSOR], np.divide(weights, total_weight)
         if self._origin is None:
             self._origin, self._change, self._tolerance = padding, 0.0, 0.0
-        period = sum_padding_periods(zip(leases, factors, strict=True), len(padding))
+        period = self._encoder.sum_periods(zip(leases, factors, strict=True))
         self._change = self._change + period
-        self._tolerance += compute_padding_tolerance(padding, factors)
+        self._tolerance += compute_padding_tolerance(padding, factors, self._encoder.amplitude)
         if rounding is not None and PADDING_TENSOR not in rounding.steps:
             rounding = None
         mismatch = self._compare_padding(self._origin, padding, after[PADDING_TENSOR], rounding)
@@ -80,9 +81,9 @@ class PaddingChecker:
     def _compare_padding(
         self, origin: Array, before: Array, after: Array, rounding: VersionRounding | None
     ) -> str | None:
-        change = np.resize(self._change, min(len(before), _COMPARISON_LENGTH))
-        for start in range(0, len(before), _COMPARISON_LENGTH):
-            indices = slice(start, start + _COMPARISON_LENGTH)
+        change = np.tile(self._change, math.ceil(_MIN_BLOCK_LENGTH / np.size(self._change)))
+        for start in range(0, len(before), len(change)):
+            indices = slice(start, start + len(change))
             actual = after[indices]
             expected = origin[indices] + change[: len(actual)]
             if rounding is not None:

@@ -23,6 +23,7 @@ from lomara.protocol.values import BYTES_PER_MEGABIT
 from lomara.simulation.population import EVALUATION_TIME_FRACTION, Population, SimulatedBox
 from lomara.simulation.virtual.gateway import VirtualGateway
 from lomara.simulation.virtual.timeline import Timeline
+from lomara.simulation.virtual.transfers import estimate_update_bytes, select_downloads
 from lomara.simulation.virtual.worker import VirtualWorker
 from lomara.verification import history
 
@@ -52,6 +53,9 @@ class VirtualLease(Struct, gc=False):
     upload_rates: list[tuple[float, float]] | None = None
     route: tuple[VirtualGateway, Ticket] | None = None  # None: it uploads to the centre.
     train: bool = True
+    upload_bytes: int = 0
+    download_bytes: int = 0
+    patch_count: int = 0
 
     def advance(self, time: float) -> None:
         if self.uplink_mbps:
@@ -87,6 +91,7 @@ class VirtualBox:
     __slots__ = (
         "centre",
         "connection",
+        "held_model_ids",
         "home",
         "is_uplink_shared",
         "leases",
@@ -105,6 +110,16 @@ class VirtualBox:
         self.leases: dict[str, VirtualLease] = {}
         self.uploaded_lease_ids: dict[str, str] = {}  # The last of each job, which may be open.
         self.progress_time = 0.0  # When its uplink was last divided.
+        self.held_model_ids: dict[str, str] = {}  # By job. The cache has no limit.
+
+    def finish_download(self, lease: VirtualLease) -> int | None:
+        """Cache the model of an ending lease. Return its downloaded bytes, if it has patches."""
+        if lease.terms.patches is None:
+            return None
+        if lease.active_seconds < lease.download_seconds:
+            return round(lease.download_bytes * lease.active_seconds / lease.download_seconds)
+        self.held_model_ids[lease.terms.job] = lease.terms.model.id
+        return lease.download_bytes
 
 
 class VirtualFleet:
@@ -119,6 +134,7 @@ class VirtualFleet:
         """`worker` serves the sites that site_workers does not list."""
         self._timeline = timeline
         self._record = record
+        self._fleet = population.workload.fleet
         self._end_time = population.workload.duration_seconds
         self._boxes = {
             spec.name: VirtualBox(spec, site_workers.get(spec.site, worker))
@@ -144,9 +160,8 @@ class VirtualFleet:
         now, terms = self._timeline.now, grant.terms
         tasks = tuple([member.task for member in terms.members])
         base_versions = tuple(terms.base_versions)
-        download_megabits = terms.model.size / BYTES_PER_MEGABIT
-        upload_megabits = upload_bytes / BYTES_PER_MEGABIT
-        min_upload_megabits = download_megabits * MIN_UPDATE_FRACTIONS[terms.encoding]
+        model_megabits = terms.model.size / BYTES_PER_MEGABIT
+        min_upload_megabits = model_megabits * MIN_UPDATE_FRACTIONS[terms.encoding]
         for order in grant.leases:
             box = self._online_boxes.get(order.connection)
             if box is None:
@@ -174,7 +189,14 @@ class VirtualFleet:
                 )
             )
             max_uplink_mbps = get_max_uplink(spec.capacity, uplink_mbps, terms.is_uplink_fixed)
-            download_seconds = download_megabits / spec.capacity.downlink_mbps
+            downloads = select_downloads(terms, [box.held_model_ids.get(terms.job)])
+            download_bytes = sum([blob.size for blob in downloads])
+            download_seconds = download_bytes / BYTES_PER_MEGABIT / spec.capacity.downlink_mbps
+            patch_count = sum([blob is not terms.model for blob in downloads])
+            update_bytes = estimate_update_bytes(terms, upload_bytes, spec.sample_count)
+            cpu_seconds = terms.train_seconds * order.work_fraction
+            if terms.quantization:
+                cpu_seconds += self._fleet.compute_codec_seconds(terms.model.size, patch_count)
             lease = box.leases[order.lease] = VirtualLease(
                 box,
                 order.lease,
@@ -183,11 +205,14 @@ class VirtualFleet:
                 uplink_mbps,
                 max_uplink_mbps,
                 download_seconds,
-                download_seconds + terms.train_seconds * order.work_fraction / spec.speed,
+                download_seconds + cpu_seconds / spec.speed,
                 order.deadline - min_upload_megabits / max_uplink_mbps,
-                upload_megabits,
+                update_bytes / BYTES_PER_MEGABIT,
                 uplink_mbps,
                 now,
+                upload_bytes=update_bytes,
+                download_bytes=download_bytes,
+                patch_count=patch_count,
             )
             if not order.train:
                 lease.train, lease.work_deadline = False, order.deadline
@@ -195,9 +220,9 @@ class VirtualFleet:
                 lease.work_seconds = download_seconds + EVALUATION_TIME_FRACTION * train_seconds
             gateway = self.gateways.get(order.upload_worker)
             if gateway and gateway.is_running:
-                lease.route = (gateway, gateway.start_download(terms, order))
+                lease.route = (gateway, gateway.start_download(terms, order, downloads))
             else:
-                box.centre.egress_bytes += terms.model.size
+                box.centre.egress_bytes += download_bytes
             self.running_count += 1
             self._schedule_event(lease)
 
@@ -239,13 +264,13 @@ class VirtualFleet:
                 if lease.route and lease.route[0] is gateway:
                     lease.advance(max(self._timeline.now, lease.progress_time))
                     lease.route = None
-                    lease.remaining_megabits = lease.terms.model.size / BYTES_PER_MEGABIT
+                    lease.remaining_megabits = lease.upload_bytes / BYTES_PER_MEGABIT
                     self._schedule_event(lease)
 
     def get_upload_seconds(self, ticket: Ticket) -> float:
         """Return how long the update takes with its box's whole uplink."""
         capacity = self._boxes[ticket.lease.rpartition(":")[0]].spec.capacity
-        return ticket.model.size / BYTES_PER_MEGABIT / capacity.uplink_mbps
+        return ticket.upload_bytes / BYTES_PER_MEGABIT / capacity.uplink_mbps
 
     def _set_slices(self, box: VirtualBox, slices: Slices) -> None:
         now = self._timeline.now
@@ -290,6 +315,9 @@ class VirtualFleet:
         self.running_count -= 1
         lease.advance(time)
         lease.wake_time = math.inf
+        download_bytes = box.finish_download(lease)
+        is_size_known = outcome == "uploaded" and lease.terms.quantization is not None
+        upload_bytes = lease.upload_bytes if is_size_known else None
         if outcome == "evaluated":
             scalars = {lease.terms.members[0].task: {"loss": 1.0}}
             box.home.reports.append(BoxSent(Evaluation(lease.id, box.spec.sample_count, scalars)))
@@ -301,6 +329,8 @@ class VirtualFleet:
                 None,
                 None,
                 lease.upload_rates,
+                upload_bytes,
+                download_bytes,
             )
         )
         work_seconds = min(lease.active_seconds, lease.work_seconds)
@@ -308,15 +338,19 @@ class VirtualFleet:
         train_seconds = work_seconds - download_seconds
         upload_seconds = lease.active_seconds - work_seconds
         release = Release(lease.id, outcome, None, download_seconds, train_seconds, upload_seconds)
+        release.upload_bytes, release.download_bytes = upload_bytes, download_bytes
+        if download_bytes == lease.download_bytes:
+            release.patch_count = lease.patch_count
         box.home.reports.append(BoxSent(release))
         if lease.route is not None:
             gateway, ticket = lease.route
             if outcome == "uploaded":
                 update = box.centre.create_update(lease.terms, lease.id, box.spec.sample_count)
-                gateway.add_update(ticket, update)
+                gateway.add_update(ticket, update, lease.upload_bytes)
             else:
                 gateway.forget_update(lease.id)
         elif outcome == "uploaded":
+            box.centre.ingress_bytes += lease.upload_bytes
             box.centre.add_upload(lease.terms, lease.id, box.spec.sample_count)
         if box.is_uplink_shared:
             self._share_uplink(box, time)
@@ -365,9 +399,10 @@ class VirtualFleet:
     def _vanish(self, box: VirtualBox, time: float) -> None:
         for lease in box.leases.values():
             lease.wake_time = math.inf
-            self._record(
-                history.LeaseEnd(time, lease.id, "vanished", None, None, lease.upload_rates)
-            )
+            lease.advance(max(time, lease.progress_time))
+            line = history.LeaseEnd(time, lease.id, "vanished", None, None, lease.upload_rates)
+            line.download_bytes = box.finish_download(lease)
+            self._record(line)
         self.running_count -= len(box.leases)
         box.leases.clear()
         self._record(history.BoxDown(time, box.spec.name))

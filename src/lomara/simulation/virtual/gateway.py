@@ -11,8 +11,10 @@ from lomara.protocol import link
 from lomara.protocol.box import Resolve
 from lomara.protocol.clock import REAL_TIME_CLOCK
 from lomara.protocol.gateways import MAX_SUM_SIZE
+from lomara.protocol.values import Blob
 from lomara.simulation.population import get_gateway_node
 from lomara.simulation.virtual.timeline import Timeline
+from lomara.simulation.virtual.transfers import select_downloads
 from lomara.simulation.virtual.worker import WORKER_INFO, VirtualWorker
 
 # A sum is added up from its updates, sent to the centre, and stored there.
@@ -24,6 +26,7 @@ STORE_SECONDS = 0.25
 class HeldUpdate(NamedTuple):
     ticket: Ticket
     update: link.Update
+    size: int
 
 
 class VirtualGateway:
@@ -52,10 +55,18 @@ class VirtualGateway:
         self._restored = list(held.values())
         self.held |= held
 
-    def start_download(self, terms: link.LeaseTerms, order: link.LeaseOrder) -> Ticket:
-        if terms.model.id not in self.model_ids:
+    def start_download(
+        self, terms: link.LeaseTerms, order: link.LeaseOrder, downloads: list[Blob]
+    ) -> Ticket:
+        """`downloads` are the box's. The gateway also patches a model that it holds."""
+        if needs_model := terms.model in downloads:
+            downloads = select_downloads(terms, self.model_ids)
+        for blob in downloads:
+            if blob.id not in self.model_ids:
+                self.model_ids.add(blob.id)
+                self._centre.egress_bytes += blob.size
+        if needs_model:
             self.model_ids.add(terms.model.id)
-            self._centre.egress_bytes += terms.model.size
         ticket = create_ticket(terms, order, self.info.site)
         self._rule.expect_update(ticket)
         return ticket
@@ -64,8 +75,8 @@ class VirtualGateway:
         if key := self._rule.forget_update(lease_id):
             self._start_batches(key, self._timeline.now)
 
-    def add_update(self, ticket: Ticket, update: link.Update) -> None:
-        self.held[ticket.lease] = HeldUpdate(ticket, update)
+    def add_update(self, ticket: Ticket, update: link.Update, size: int) -> None:
+        self.held[ticket.lease] = HeldUpdate(ticket, update, size)
         self._rule.forget_update(ticket.lease)
         self._committer.add_update(ticket.sum_key, update, math.inf)
         self._schedule_send(ticket)
@@ -104,9 +115,11 @@ class VirtualGateway:
             return
         ticket = self.held[batch.updates[0].lease].ticket
         self._rule.record_send(ticket, now)
-        send_time = now + len(batch.updates) * ticket.model.size / ADD_BYTES_PER_SECOND
-        end_time = send_time + STORE_SECONDS + ticket.model.size / SEND_BYTES_PER_SECOND
-        self._timeline.schedule(end_time, self._finish_delivery, (batch, ticket, send_time))
+        total_bytes = sum(self.held[item.lease].size for item in batch.updates)
+        send_time = now + total_bytes / ADD_BYTES_PER_SECOND
+        size = min(ticket.model.size, total_bytes)  # It forwards updates whose sum is larger.
+        end_time = send_time + STORE_SECONDS + size / SEND_BYTES_PER_SECOND
+        self._timeline.schedule(end_time, self._finish_delivery, (batch, ticket, size, send_time))
 
     def _handle_verdict(self, verdict: link.SumVerdict) -> None:
         key = self._committer.get_key(verdict.blob_id)
@@ -142,10 +155,12 @@ class VirtualGateway:
         if not committer.count_waiting_updates(key):
             self._send_times.pop(key, None)
 
-    def _finish_delivery(self, subject: tuple[Batch[SumKey], Ticket, float], time: float) -> None:
-        batch, ticket, start_time = subject
+    def _finish_delivery(
+        self, subject: tuple[Batch[SumKey], Ticket, int, float], time: float
+    ) -> None:
+        batch, ticket, size, start_time = subject
         if self.is_running:
-            self._centre.ingress_bytes += ticket.model.size
+            self._centre.ingress_bytes += size
             self._rule.record_delivery(ticket.job, time - start_time)
             blob = self._centre.create_blob(ticket.model.size)
             origin = link.SumOrigin(ticket.model.id, ticket.task_ids)

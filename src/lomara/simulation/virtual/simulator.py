@@ -10,8 +10,8 @@ from lomara.core.jobs.inputs import list_pending_rounds
 from lomara.core.state import Round
 from lomara.leadership.controller import Controller
 from lomara.protocol import link
-from lomara.protocol.tasks import ModelInfo
 from lomara.simulation.population import Population
+from lomara.simulation.sizes import create_task_start, describe_task_model
 from lomara.simulation.virtual.boxes import VirtualFleet
 from lomara.simulation.virtual.cells import VirtualCell, divide_sites, get_next_node
 from lomara.simulation.virtual.servers import ServerCapacity
@@ -259,13 +259,12 @@ class Simulator:
         if self._postpone(self._submit_task, task):
             return
         task = replace(task, weight=self._task_weights.get(task.name, task.weight))
-        size = task.update_bytes
-        info = ModelInfo(size, size // 4, 1.0, size if task.merge_family else 0)
+        model = self._worker.create_blob(task.update_bytes)
         spec = create_task_spec(self._workload, task)
         self.controller.advance(self.timeline.now)
-        self.controller.apply(SubmitTask(spec, info, self._worker.create_blob(size)))
+        self.controller.apply(SubmitTask(spec, describe_task_model(task), model))
         tenant_weight = self._tenant_weights[task.tenant]
-        self._record(history.TaskStart(self.timeline.now, task.name, tenant_weight, **asdict(task)))
+        self._record(create_task_start(self.timeline.now, task, tenant_weight))
 
     def _cancel_task(self, task: WorkloadTask, _time: float) -> None:
         if not self._postpone(self._cancel_task, task):

@@ -127,6 +127,7 @@ class VirtualSites:
         centre, item = subject
         ticket = item.ticket
         if time < ticket.deadline:
+            centre.ingress_bytes += item.size
             centre.add_update(ticket.job, ticket.model, item.update)
             return
         centre.reports.append(link.BoxSent(Resolve(ticket.lease)))

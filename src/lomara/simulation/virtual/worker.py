@@ -17,6 +17,7 @@ from lomara.protocol.link import (
     Update,
     WorkerInfo,
 )
+from lomara.protocol.patches import estimate_patch_bytes
 from lomara.protocol.values import Blob, create_blob_id
 from lomara.simulation.virtual.timeline import Timeline
 from lomara.simulation.workload import Workload, WorkloadTask
@@ -67,7 +68,6 @@ class VirtualWorker:
         return update
 
     def add_update(self, job_name: str, model: Blob, update: Update) -> None:
-        self.ingress_bytes += model.size
         key = (job_name, model.id)
         if updates := self._open_sums.get(key):
             updates.append(update)
@@ -111,9 +111,12 @@ class VirtualWorker:
         members = inputs.members if len(inputs.members) > 1 else []
         member_models = [self.create_blob(self._tasks[item.task].update_bytes) for item in members]
         model, manifest = self.create_blob(inputs.model.size), self.create_blob(len(order.manifest))
-        self.reports.append(
-            RoundAggregated(inputs.job, inputs.round_id, model, 1.0, member_models, manifest, None)
+        report = RoundAggregated(
+            inputs.job, inputs.round_id, model, 1.0, member_models, manifest, None
         )
+        if order.patch_bits:
+            report.patch = self.create_blob(estimate_patch_bytes(model.size, order.patch_bits))
+        self.reports.append(report)
 
 
 def _get_affinity(recipient: WorkloadTask, source: WorkloadTask) -> float:
