@@ -71,6 +71,17 @@ ZONE_FAULTS = [
     for action in ("wipe", "wipe", "rollback", "partition", "pause")
     for target in ("leader_zone", "follower_zone")
 ]
+CELL_FAULTS = [
+    *((action, target) for action in NODE_ACTIONS for target in ("leader", "cell_leader")),
+    *((action, cell) for action in ("kill_leader", "pause_leader") for cell in "012"),
+    ("cut_from_root", "1"),
+    ("cut_from_root", "2"),
+    ("partition_inbound", "cell_leader"),
+    ("partition_outbound", "cell_leader"),
+    ("resubmit", "adam"),
+    ("change", "momentum"),
+    ("kill", "all"),
+]
 SITE_FAULTS = [fault for fault in GATEWAY_FAULTS if fault[0] not in ("resubmit", "change")]
 CONGESTED_GATEWAY = {"memory_budget_mb": 5, "link_bytes_per_second": 1e6}
 # A restore ends the private task, so it comes last.
@@ -185,6 +196,21 @@ def create_scenarios(seed: int) -> dict[str, Scenario]:
             zones="aaaabbc",
             behaviour_weights=BEHAVIOUR_WEIGHTS | {"any_worker": 30},
             seed=seed,
+        ),
+        "cells": Scenario(
+            [*shuffle_faults(CELL_FAULTS), *RESTORES],
+            cell_count=3,
+            box_count=4,
+            other_box_count=4,
+            **learning,
+        ),
+        "cell_gateways": Scenario(
+            [*shuffle_faults(GATEWAY_FAULTS), *RESTORES],
+            cell_count=2,
+            box_count=3,
+            other_box_count=3,
+            gateways={"west": SitePlan(9, min_sum_size=3), "east": SitePlan(4, gateway_count=1)},
+            **learning,
         ),
         "three": Scenario(faults, coordinator_count=3, seed=seed),
         "five": Scenario(faults, coordinator_count=5, seed=seed),

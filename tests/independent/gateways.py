@@ -75,8 +75,8 @@ def run_cluster_with_gateways(
     directory: Path, plans: dict[str, SitePlan], **options: object
 ) -> Iterator[FaultInjector]:
     cluster = LocalCluster.create(directory, separate_peer_ports=True, with_fleet=True, **options)
-    proxy_port = cluster.ports.allocate_range(1)
-    with PartitionProxy(cluster.config.nodes, proxy_port) as proxy, cluster:
+    proxy_port, config = cluster.ports.allocate_range(1), cluster.config
+    with PartitionProxy(config.nodes, proxy_port, config.cell_count) as proxy, cluster:
         gateways = Gateways(cluster, plans, proxy_port)
         try:
             for name in gateways.node_names:

@@ -3,19 +3,23 @@
 import asyncio
 import copy
 import json
+import random
 import subprocess
 import sys
 import time
 
+import psutil
 from safetensors.numpy import load, save
+from support.cell_clusters import find_coordinator
 
-from independent.faults import inject_fault, start_rejoin
+from independent.faults import SHORT_PAUSE_SECONDS, inject_fault, start_rejoin
 from independent.record import Restore
 from independent.session import Session, list_coordinators, wait_until
 from lomara.deployment.membership import connect_operator
 from lomara.simulation.faults.disks import wipe_disk
 
 NEW_BOX_COUNT = 4
+LEADER_KILL_COUNT = 3
 CHANGE_LEAD_VERSION_COUNT = 4
 OPTIMIZERS = (
     {"name": "fedavgm", "learning_rate": 0.5, "momentum": 0.8},
@@ -169,7 +173,45 @@ async def relabel_nodes(session: Session, assignments: str) -> None:
     await wait_until(f"the status shows {assignments}", has_new_zones)
 
 
+async def _find_leader_process(session: Session, cell: str) -> psutil.Process:
+    return find_coordinator(
+        session.injector.cluster, await session.find_cell_leader(int(cell)), int(cell)
+    )
+
+
+async def kill_cell_leader(session: Session, cell: str) -> None:
+    """Kill only that process, repeatedly, so that the kills meet different steps of the seals."""
+    for _ in range(LEADER_KILL_COUNT):
+        await asyncio.sleep(random.uniform(0, 1))
+        (await _find_leader_process(session, cell)).kill()
+        await session.wait_for_progress()
+        await session.wait_for_repair()
+
+
+async def pause_cell_leader(session: Session, cell: str) -> None:
+    """It resumes with frames and requests of its lost term."""
+    process = await _find_leader_process(session, cell)
+    process.suspend()
+    try:
+        await asyncio.sleep(random.uniform(*SHORT_PAUSE_SECONDS))
+    finally:
+        process.resume()
+
+
+async def cut_cell_from_root(session: Session, cell: str) -> None:
+    """Both leaders keep the quorum through the third node, and versions must continue."""
+    node, root_node = [await session.find_cell_leader(number) for number in (int(cell), 0)]
+    if node != root_node:
+        await session.injector.start_fault("partition", [node], peers=[root_node])
+        for _ in range(2):
+            await session.wait_for_progress()
+        session.injector.end_fault("partition", [node])
+
+
 OPERATIONS = {
+    "kill_leader": kill_cell_leader,
+    "pause_leader": pause_cell_leader,
+    "cut_from_root": cut_cell_from_root,
     "relabel": relabel_nodes,
     "restore": restore_backup,
     "resubmit": resubmit_task,

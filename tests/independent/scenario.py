@@ -128,14 +128,16 @@ def create_agent_specs() -> list[Json]:
 class Scenario:
     # (action, target). A target is "leader", "follower", "minority" (with the leader), "all",
     # "rejoining", "aggregator" (the busiest), "gateway" (each site's busiest), "gateways",
-    # "leader_zone", "follower_zone", or one of AGGREGATION_BREAKPOINTS: the node that next
-    # reaches it.
+    # "leader_zone", "follower_zone", "cell_leader" (of the last cell), or one of
+    # AGGREGATION_BREAKPOINTS: the node that next reaches it.
     # The target of one of OPERATIONS is its argument.
     faults: Sequence[tuple[str, str]]
     fault_seconds: tuple[float, float] = (1.0, 7.0)
     min_interval_seconds: float = 0.0  # From the start of one fault to the start of the next.
     coordinator_count: int = 3
     aggregator_count: int | None = None  # None: only the coordinators.
+    cell_count: int = 1  # Each but the root gets a site of other_box_count boxes.
+    other_box_count: int = 0
     has_separate_coordinators: bool = False
     zones: Sequence[str] = ()  # Of each node.
     memory_budget_mb: int | None = None  # A small one makes uploads use the spool's files.
@@ -161,6 +163,7 @@ def run_scenario(scenario: Scenario, directory: Path) -> Record:
             separate_aggregators=scenario.has_separate_coordinators,
             proxy_aggregators=True,
             zones=scenario.zones,
+            cell_count=scenario.cell_count,
         ) as injector,
     ):
         if scenario.memory_budget_mb:
@@ -215,6 +218,9 @@ async def _run_clients(scenario: Scenario, injector: FaultInjector, record: Reco
             await api.submit_task(spec, record.initial_models[name])
         record.start_time = time.monotonic()
         session.start_boxes(scenario.box_count)
+        for cell in range(1, scenario.cell_count):
+            await api.request("PUT", f"/v1/sites/site{cell}/cell", b'{"cell": %d}' % cell)
+            session.start_boxes(scenario.other_box_count, f"site{cell}")
         for site, plan in scenario.gateways.items():
             session.start_boxes(plan.box_count, site)
         for node, address in zip(list_coordinators(injector), api.addresses, strict=True):
@@ -299,6 +305,8 @@ async def _select_nodes(session: Session, target: str) -> tuple[str, ...]:
         return (await stop_at_breakpoint(injector, target),)
     if target in ("leader_zone", "follower_zone"):
         return await _select_zone(session, has_leader=target == "leader_zone")
+    if target == "cell_leader":
+        return (await session.find_cell_leader(-1),)
     if target == "rejoining":
         return (await start_rejoin(injector),)
     if target == "gateways":

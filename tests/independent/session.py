@@ -93,6 +93,12 @@ class Session:
             return False
         return (await api.get_json(f"/v1/tasks/{task}"))["status"] == "finished"
 
+    async def find_cell_leader(self, cell: int) -> str:
+        async with asyncio.timeout(RECOVERY_TIMEOUT_SECONDS):
+            while not (leader := (await self.api.get_json("/v1/status"))["cells"][cell]["leader"]):
+                await asyncio.sleep(0.1)
+        return leader
+
     async def wait_for_repair(self) -> None:
         async def is_repaired() -> bool:
             # As `lomara cluster members`: /v1/status does not tell whether an etcd member votes.
@@ -102,6 +108,7 @@ class Session:
             gateways = (await self.api.get_json("/v1/gateways"))["gateways"] if expected else []
             return (
                 status["leader"] is not None
+                and all(cell["is_linked"] for cell in status["cells"])
                 and all(member and member.state == "voter" for member in members)
                 and status["under_replicated_blob_count"] == 0
                 and not status.get("unspread_blob_count")
