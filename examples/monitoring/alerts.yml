@@ -9,6 +9,13 @@ groups:
         annotations:
           summary: No coordinator leads, so nothing is leased or published. Run `lomara status`.
 
+      - alert: LomaraCellDown
+        expr: max by (cell) (lomara_cell_is_linked) == 0
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "Cell {{ $labels.cell }} has no leader that reaches the root, so rounds wait. Run `lomara status`."
+
       - alert: LomaraCoordinatorDown
         expr: up{job="lomara"} == 0 or lomara_has_quorum == 0
         for: 2m

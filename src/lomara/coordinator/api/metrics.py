@@ -10,12 +10,13 @@ from prometheus_client.registry import Collector
 from lomara.config import NodeConfig
 from lomara.consensus.peers import read_advice
 from lomara.coordinator.api.operations.cluster import summarize_cluster
-from lomara.coordinator.cells.status import add_cell_statuses
+from lomara.coordinator.cells.status import add_cell_statuses, describe_cell
 from lomara.coordinator.cells.task_counts import TaskLoads, get_total_load
 from lomara.coordinator.replication.driver import Driver
 from lomara.coordinator.zones import assess_zones
 from lomara.leadership.controller import Controller
 from lomara.protocol import api
+from lomara.protocol.cell_api import CellStatus
 from lomara.security.expiry import read_expiry_time
 from lomara.security.identity import Identity
 
@@ -100,9 +101,9 @@ class ApiMetrics(Collector):
         status = summarize_cluster(driver.controller, self._node, is_leader=driver.is_leader)
         if cluster.cell_count > 1:
             add_cell_statuses(status, self.cell_statuses, cluster)
-            yield from _collect_cell_metrics(status)
-            if min(len(self.cell_statuses), len(self.cell_loads)) < cluster.cell_count - 1:
-                return  # A counter without one cell's part would seem to have been reset.
+        yield from _collect_cell_metrics(status.cells or [describe_cell(driver.controller, status)])
+        if min(len(self.cell_statuses), len(self.cell_loads)) < cluster.cell_count - 1:
+            return  # A counter without one cell's part would seem to have been reset.
         yield from _collect_cluster_metrics(status)
         yield from _collect_node_metrics(status, self._node)
         yield from _collect_task_metrics(
@@ -118,14 +119,14 @@ class ApiMetrics(Collector):
             )
 
 
-def _collect_cell_metrics(status: api.ClusterStatus) -> Iterator[Metric]:
+def _collect_cell_metrics(cells: list[CellStatus]) -> Iterator[Metric]:
     for name, description, attribute in (
         ("cell_is_linked", "1 if the cell has a leader with a link to the root's.", "is_linked"),
         ("cell_epoch", "Increases at each change of the cell's leader.", "epoch"),
         ("cell_online_boxes", "Connected boxes.", "online_box_count"),
         ("cell_running_leases", "Running leases.", "lease_count"),
     ):
-        values = {str(cell.number): getattr(cell, attribute) for cell in status.cells}
+        values = {str(cell.number): getattr(cell, attribute) for cell in cells}
         yield _create_gauges(name, description, "cell", values)
 
 
