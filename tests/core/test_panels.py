@@ -154,7 +154,8 @@ def test_site_with_min_sum_size_gives_up_no_single_box_to_a_later_site():
 
     state, task = scenario.state, scenario.task
     mean = [Evaluation(f"a{index}:1", 10, {"task": {"loss": 1.0}}) for index in range(3)]
-    panels.record_evaluation(state, task, task.versions[0], mean)
+    results = panels.create_results(state, task, task.versions[0], mean)
+    panels.add_results(state, task, task.versions[0], results)
     assert panels.list_missing_boxes(state, task, task.versions[0]) == ["b0"]
 
 

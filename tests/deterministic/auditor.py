@@ -8,14 +8,15 @@ from deterministic.invariants import validate_state
 from lomara.core.context import Context
 from lomara.core.machine import apply_command
 from lomara.core.observer import StateObserver
+from lomara.core.rounds.reopening import list_own_sums
 from lomara.core.state import ClusterState
 from lomara.leadership.formats import decode_batch, decode_snapshot
 from lomara.protocol.box import Receipt
 
 
 class Auditor:
-    def __init__(self, machines):
-        self.state = ClusterState(copy_count=1)
+    def __init__(self, machines, cell=0):
+        self.state = ClusterState(copy_count=1, cell=cell)
         self._context = Context(self.state, StateObserver())
         self._machines = machines
         self._terms = {}
@@ -24,6 +25,7 @@ class Auditor:
         self.digests = defaultdict(list)  # Of each task's versions.
         self.published = defaultdict(Counter)  # Occurrences of each lease, by task.
         self.batches = []
+        self.states = [self.state]  # Of every log. With several cells, this is the root's auditor.
 
     def find_copies(self, blob_id):
         return [machine.disk[blob_id] for machine in self._machines if blob_id in machine.disk]
@@ -32,7 +34,8 @@ class Auditor:
         self.batches.append(batch)
         for command in decode_batch(batch):
             apply_command(self._context, command)
-            self._check_new_versions()
+            if self.state.is_root:
+                self._check_new_versions()
         self._context.orders.clear()
         validate_state(self.state)
         for blob_id in self.state.blobs:
@@ -83,11 +86,22 @@ class Auditor:
                 apply_command(context, command)
         assert context.state == self.state
 
+    def _list_pending_leases(self, name):
+        """A cell lists its part until it has the version, and the root once it has the part."""
+        lease_ids, version_count = [], len(self.digests[name])
+        for state in self.states:
+            if task := state.tasks.get(name):
+                job = state.jobs[task.job]
+                sums = list_own_sums(state, job)
+                if task.versions[-1].number + 1 < version_count:
+                    assert job.sealed_round.is_sent
+                    sums = sums[len(job.sealed_round.sums) :]
+                lease_ids += (lease_id for item in sums for lease_id in item.leases)
+        return lease_ids
+
     def check_exactly_once(self):
-        for name, task in self.state.tasks.items():
-            job = self.state.jobs[task.job]
-            rounds = filter(None, (job.open_round, job.sealed_round))
-            counts = self.published[name] + Counter(e.lease for r in rounds for e in r.entries)
+        for name in self.state.tasks:
+            counts = self.published[name] + Counter(self._list_pending_leases(name))
             assert set(counts.values()) <= {1}, f"{name} counted an update twice"
             bases = [(x.partition(":")[0], self._terms[x].base_versions[0]) for x in counts]
             assert len(bases) == len(set(bases)), "two updates of one box on one base version"

@@ -37,12 +37,15 @@ FAMILY = ("x", "y", "z")
 
 
 class Cluster:
+    cell = 0
+    cell_count = 1
+
     def __init__(self, seed, has_room=False):
         self.generator = generator = random.Random(seed)
         node_count = generator.choice((3, 3, 5))
         self.copy_count = node_count // 2 + 1
         self.machines = {f"node{index}": Machine(f"node{index}") for index in range(node_count)}
-        self.auditor = Auditor(list(self.machines.values()))
+        self.auditor = Auditor(list(self.machines.values()), self.cell)
         self.store = LogStore(self.auditor.record_batch)
         self.drivers, self.workers, self.node_tasks = {}, {}, {}
         self.boxes = [
@@ -54,7 +57,7 @@ class Cluster:
             box.capacity = replace(box.capacity, max_suspended_leases=generator.randint(1, 2))
         self.fault_count = 0
         self.fault_tasks = []  # They end before the recovery begins.
-        self._blob_numbers = itertools.count()
+        self._blob_numbers = itertools.count(self.cell * 10**9)
         self._tasks = asyncio.TaskGroup()
 
     def start_task(self, coroutine, node=None):
@@ -67,6 +70,10 @@ class Cluster:
     def create_blob(self, cluster_time):
         number = str(next(self._blob_numbers))
         return Blob(create_blob_id(cluster_time, number), number, 1000, [])
+
+    def find_remote_owner(self, blob):
+        """Return the other cell that stores the blob, if any does."""
+        return None
 
     def list_workers(self, box):
         return list(self.workers.values())
@@ -81,12 +88,12 @@ class Cluster:
             copy_count=self.copy_count,
             time_scale=1.0,
             node_zones={},
-            cell_count=1,
+            cell_count=self.cell_count,
             coordinators=list(self.machines.values()),
         )
         log = Log(self.store, machine, self.generator)
         self.drivers[machine.name] = Driver(
-            SimpleNamespace(name=machine.name, cluster=cluster, cell=0), log
+            SimpleNamespace(name=machine.name, cluster=cluster, cell=self.cell), log
         )
         worker = Worker(self, machine)
         self.workers[worker.info.name] = worker
@@ -130,8 +137,8 @@ class Cluster:
             abort_seconds=generator.choice((None, 5.0)),
             retain_versions=generator.choice((1, 3)),
             evaluation_box_count=generator.choice((0, 2)),
-            **keys,
         )
+        spec = replace(spec, **keys)
 
         def execute(driver):
             model = self.create_blob(driver.controller.state.time)
@@ -194,6 +201,10 @@ class Cluster:
         targets = [self.machines.get(self.store.leader), *self.machines.values()]
         machine = generator.choices(targets, [3] + [1] * len(self.machines))[0] or targets[1]
         action = generator.choice(("crash", "wipe", "pause", "mute", "deafen", "etcd", "all"))
+        await self._run_fault(machine, action)
+
+    async def _run_fault(self, machine, action):
+        generator = self.generator
         crashed = {"crash": [machine], "wipe": [machine], "all": list(self.machines.values())}
         for target in crashed.get(action, ()):
             self._cancel_tasks(target.name)

@@ -1,6 +1,7 @@
 """A seeded run with gateways: `python -m deterministic.gateway_cluster FIRST_SEED LAST_SEED`."""
 
 import asyncio
+import contextlib
 from types import SimpleNamespace
 from unittest import mock
 
@@ -44,13 +45,19 @@ class GatewayCluster(Cluster):
                 assert earlier == members, f"sums {set(earlier)} and {set(members)} overlap"
         self.sent_sums |= dict.fromkeys(members, members)
 
-    async def run(self):
+    @staticmethod
+    @contextlib.contextmanager
+    def patch_clocks():
         with (
             mock.patch.multiple(
                 sums, time=_CLOCK, get_sum_layout=lambda _: SimpleNamespace(size=0)
             ),
             mock.patch.object(gateway_sums, "time", _CLOCK),
         ):
+            yield
+
+    async def run(self):
+        with self.patch_clocks():
             await super().run()
 
     def _start_servers(self):

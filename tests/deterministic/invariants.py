@@ -46,6 +46,8 @@ def _validate_jobs(state: ClusterState) -> None:
         assert numbers == list(range(numbers[0], numbers[-1] + 1))
         first_number = task.changes[-1].from_version if task.changes else 1
         versions = [version for version in task.versions if version.number >= first_number]
+        if not state.is_root:  # Its versions count only its own updates.
+            versions = []
         for version in versions:
             is_restored = version.restored_from is not None
             assert is_restored or version.update_count >= task.spec.min_updates
@@ -75,7 +77,7 @@ def _validate_jobs(state: ClusterState) -> None:
         assert len(job.norms.boxes) <= MAX_SAMPLE_SIZE
         assert len(job.norm_rejections) <= MAX_REJECTION_COUNT
         _validate_staleness(state, job)
-        if job.sealed_round:
+        if job.sealed_round and state.is_root and not job.sealed_round.awaited_cells:
             assert job.sealed_round.box_count >= job.spec.min_updates
             assert job.sealed_round.box_count >= job.sealed_round.min_box_count
             assert job.sealed_round.total_weight > 0
@@ -104,5 +106,23 @@ def _validate_references(state: ClusterState) -> None:
             expected.update(item.blob_id for item in current.sums)
     expected.update(bundle.blob_id for bundle in state.bundles.values())
     expected.update(state.frozen_blob_ids.values())
+    for peer in state.peers.values():
+        expected.update(peer.exports.keys())
     del expected[None]
-    assert {blob.id: blob.reference_count for blob in state.blobs.values()} == dict(expected)
+    blobs = state.blobs | state.remote_blobs
+    assert {blob.id: blob.reference_count for blob in blobs.values()} == dict(expected)
+
+
+def validate_cells(states: list[ClusterState]) -> None:
+    """Check the committed states of all logs together. The first is the root's."""
+    root, *others = states
+    owned_ids = {blob_id for state in others for blob_id in state.blobs}
+    assert root.remote_blobs.keys() <= owned_ids, "a cell has deleted a part that the root needs"
+    for state in others:
+        assert state.remote_blobs.keys() <= root.blobs.keys(), "the root has deleted a base model"
+    assert set(Counter(name for state in states for name in state.boxes).values()) <= {1}
+    for name, task in root.tasks.items():
+        replicas = [x for state in states for x in state.find_tasks([(name, task.id)])]
+        is_constant = not task.changes and task.spec.merge_family is None
+        if task.spec.max_leases and is_constant:
+            assert sum(replica.running_count for replica in replicas) <= task.spec.max_leases

@@ -174,6 +174,10 @@ class Worker:
         return [machine for machine in machines if machine.is_connected()]
 
     def _fetch(self, blob):
+        if owner := self.cluster.find_remote_owner(blob):
+            machines = owner.machines.values() if self.machine.is_connected() else ()
+            disks = (machine.disk for machine in machines if machine.is_connected())
+            return next((disk[blob.id] for disk in disks if blob.id in disk), None)
         for machine in self._get_reachable_machines():
             if blob.id in machine.disk and machine.name in blob.nodes:
                 return machine.disk[blob.id]

@@ -5,7 +5,12 @@ from msgspec.structs import replace
 from support.stored_state import get_frozen_state, replay_format_3_log
 
 from lomara.core.context import Context
-from lomara.core.evaluations.panels import list_missing_boxes, record_evaluation, refresh_panel
+from lomara.core.evaluations.panels import (
+    add_results,
+    create_results,
+    list_missing_boxes,
+    refresh_panel,
+)
 from lomara.core.observer import StateObserver
 from lomara.core.tasks.retention import apply_retention, find_best_version
 from lomara.core.updates.metrics import compute_means
@@ -50,7 +55,7 @@ def test_stored_versions_are_compared_on_new_results_that_no_mean_counts_twice()
         assert box_names == ["a", "b", "c"]
         for name in box_names:
             evaluation = Evaluation(f"{name}:1", 10, {"evaluated": {"loss": loss}})
-            record_evaluation(state, task, version, [evaluation])
+            add_results(state, task, version, create_results(state, task, version, [evaluation]))
     apply_retention(context, task)
 
     assert (find_best_version(task), latest.evaluation_count) == (latest, 3)

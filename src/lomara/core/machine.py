@@ -7,7 +7,8 @@ from msgspec.structs import replace
 from lomara.core import blobs, commands
 from lomara.core.boxes import connections as boxes
 from lomara.core.boxes import site_rules as sites
-from lomara.core.cells import counts, exchange, membership
+from lomara.core.cells import counts, inbox, membership, moves
+from lomara.core.cells.changes import send_changes
 from lomara.core.cells.outbox import broadcast_setting
 from lomara.core.cluster import requests
 from lomara.core.cluster import restore as history
@@ -45,6 +46,8 @@ def apply_command(context: Context, command: commands.Command) -> None:
         case commands.AdvanceTime(time, max_blob_horizon):
             state.time = max(state.time, time)
             blobs.advance_horizon(state, max_blob_horizon)
+            if state.site_moves:
+                moves.export_drained_sites(context)
             for job in state.jobs.values():
                 rounds.advance_round(context, job)
                 review_time = job.evaluation_review_time
@@ -82,7 +85,7 @@ def apply_command(context: Context, command: commands.Command) -> None:
         case commands.SetUnreadableBlobs():
             recovery.set_unreadable_blobs(context, command)
         case commands.ApplyMessages():
-            exchange.apply_messages(context, command, apply_command)
+            inbox.apply_messages(context, command, apply_command)
         case commands.SetRemoteCounts():
             counts.set_remote_counts(context, command.counts)
         case commands.SetQuotas(quotas):
@@ -144,7 +147,7 @@ def apply_command(context: Context, command: commands.Command) -> None:
         case _:
             assert_never(command)
     if state.peers:
-        exchange.send_changes(context)
+        send_changes(context)
 
 
 def _set_membership(names: list[str], name: str, is_member: bool) -> list[str]:

@@ -8,10 +8,12 @@ from typing import Literal
 
 from msgspec import Struct, field
 
-from lomara.core.cells.state import Peer, PendingSum, Quota, Reopening, RoundCount
+from lomara.core.cells.state import Peer, PendingSum, Quota, Reopening, RoundCount, SiteMove
 from lomara.core.evaluations.state import (
     EvaluationRetry,
     OpenEvaluation,
+    PanelPart,
+    PanelSupply,
     PendingEvaluation,
     ReservedMean,
 )
@@ -339,6 +341,7 @@ class BoxResult(Record):
     scalars: dict[str, float]
     revision: int = 0  # Of its task's panel.
     pool: str = ""  # Equal in the results whose scalars are one min_sum_size mean.
+    site: str = ""  # Empty if an earlier release stored it.
 
 
 class Panel(Struct):
@@ -355,6 +358,26 @@ class Panel(Struct):
     fleet_size: int = 0
     candidate_numbers: list[int] = []  # The best version, and then those that may prove better.
     has_changed: bool = False  # A member or a result, since candidate_numbers was computed.
+    supply: PanelSupply | None = None  # When `members` was selected.
+    # With several cells, the fields above describe this cell's members.
+    quotas: dict[int, int] = {}  # By cell: its part of evaluation_box_count.
+    parts: dict[int, PanelPart] = {}  # In the root: by other cell.
+    sent_part: PanelPart | None = None  # In another cell.
+
+    def list_all_members(self) -> dict[str, str]:
+        """Return the site of each member, in the root of all cells."""
+        members = self.members
+        for part in self.parts.values():
+            members = members | part.members
+        return members
+
+    def list_all_unavailable_members(self) -> list[str]:
+        others = (name for part in self.parts.values() for name in part.unavailable_members)
+        return [*self.unavailable_members, *others]
+
+    @property
+    def awaits_any_paused_site(self) -> bool:
+        return self.awaits_paused_site or any(x.awaits_paused_site for x in self.parts.values())
 
     def count_members(self) -> Counter[str]:
         """Count them by site."""
@@ -553,6 +576,7 @@ class ClusterState(Struct):
     peers: dict[int, Peer] = {}  # By cell.
     active_cells: tuple[int, ...] = ()  # In the root: the other cells that have had a site.
     site_cells: dict[str, int] = {}  # It is replaced, and never changed in place.
+    site_moves: dict[str, SiteMove] = {}  # In the root and in each one's source, by site.
     last_revision: int = 0  # Of the jobs' definitions.
     # Those of other cells, which this one neither repairs nor deletes.
     remote_blobs: dict[str, StoredBlob] = {}

@@ -245,6 +245,8 @@ class Controller:
     def connect(self, hello: LinkHello) -> str:
         """Resume or start the worker's session, and return its ID."""
         state, name = self.state, hello.info.name
+        if hello.info.site and (cell := state.get_site_cell(hello.info.site)) != state.cell:
+            raise LomaraError("unavailable", f"site {hello.info.site!r} belongs to cell {cell}")
         orders = self._context.orders
         worker = state.workers.get(name)
         if worker is None or worker.session != hello.session:

@@ -1,7 +1,7 @@
 """Why a running task publishes no version, whatever share it holds."""
 
 from lomara.coordinator.api.operations.recovery import describe_unreadable_inputs
-from lomara.core.evaluations.retries import list_failing_boxes
+from lomara.core.evaluations.retries import find_failing_members
 from lomara.core.jobs.demand import get_latest_version, is_waiting_for_members
 from lomara.core.jobs.members import (
     count_member_boxes,
@@ -44,9 +44,9 @@ def _describe_evaluation_stall(
     progress = f"it has {count} of evaluation_box_count={required_count} evaluations"
     if share.eligible_box_count < required_count and not task.running_count:
         return _add_causes(f"{progress}, and {share.eligible_box_count} boxes can run it", share)
-    if names := [name for name in list_failing_boxes(task) if name in task.panel.members]:
-        error_type = task.evaluation_retries[names[-1]].error_type
-        return f"{progress}, and {len(names)} boxes fail, such as {names[-1]} with {error_type}"
+    if members := find_failing_members(task):
+        name, error_type = list(members.items())[-1]
+        return f"{progress}, and {len(members)} boxes fail, such as {name} with {error_type}"
     # An abort restarts open_time, and a failed lease can restart demand_time.
     idle_seconds = state.time - min(job.open_round.open_time, job.demand_time)
     if idle_seconds > (spec.max_staleness + 2) * spec.round_seconds:

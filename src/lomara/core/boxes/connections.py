@@ -83,7 +83,7 @@ def end_session(context: Context, worker_name: str) -> None:
     state = context.state
     if worker := state.workers.get(worker_name):
         for box_name in list(worker.boxes):
-            _set_offline(context, state.boxes[box_name], state.time)
+            set_offline(context, state.boxes[box_name], state.time)
         state.offline_reserved_bytes[worker_name] = worker.reserved_bytes
         del state.workers[worker_name]
         _update_min_sum_size(state, worker.info.site)
@@ -213,10 +213,10 @@ def leave_box(context: Context, worker: Worker, report: BoxLeft) -> None:
     worker.displaced_connections.pop(report.connection, None)
     box = context.state.boxes.get(report.box)
     if box and box.worker == worker.info.name and box.connection == report.connection:
-        _set_offline(context, box, context.state.time - report.silent_seconds)
+        set_offline(context, box, context.state.time - report.silent_seconds)
 
 
-def _set_offline(context: Context, box: Box, last_seen_time: float) -> None:
+def set_offline(context: Context, box: Box, last_seen_time: float) -> None:
     """The box's leases stop counting at once, and resume if it returns before their deadline."""
     assert box.worker is not None
     del context.state.workers[box.worker].boxes[box.name]

@@ -28,9 +28,10 @@ def set_declared_capacity(context: Context, box: Box, declared: Capacity) -> Non
     """Give the box the part of `declared` that its site's rules allow."""
     rules = get_site_rules(context.state, box.site)
     keys = map(get_bundle_key, rules.approvals)
+    is_idle = rules.is_paused or rules.is_outside_hours or box.site in context.state.site_moves
     allowed = replace(
         declared,
-        datasets=() if rules.is_paused or rules.is_outside_hours else declared.datasets,
+        datasets=() if is_idle else declared.datasets,
         bundles=tuple(key for key in keys if declared.bundles is None or key in declared.bundles),
         withdrawals=rules.withdrawals,
     )

@@ -3,14 +3,16 @@
 from collections.abc import Iterable
 
 from lomara.core.blobs import get_blob
-from lomara.core.cells.messages import JobDefinition, JobsChanged, TaskDefinition
+from lomara.core.cells.messages import JobDefinition, JobsChanged, TaskDefinition, VersionDefinition
 from lomara.core.cells.outbox import send_message
 from lomara.core.cells.state import Medians
+from lomara.core.evaluations.ranking import is_open
 from lomara.core.jobs.demand import get_latest_version
 from lomara.core.jobs.families import is_withheld
 from lomara.core.jobs.inputs import find_unreadable_inputs
-from lomara.core.state import ClusterState, Job, Task
+from lomara.core.state import ClusterState, Job, Task, Version
 from lomara.core.tasks.frozen import get_frozen_blob_id
+from lomara.core.tasks.retention import list_versions
 
 
 def send_definitions(
@@ -25,6 +27,14 @@ def send_definitions(
     send_message(state, state.active_cells, JobsChanged(definitions, deleted_tasks), blob_ids)
 
 
+def _define_version(task: Task, version: Version) -> VersionDefinition:
+    is_evaluated = task.panel.parts and (
+        version.number in task.panel.candidate_numbers or is_open(task, version)
+    )
+    model_id = version.model_id if is_evaluated else None
+    return VersionDefinition(version.number, model_id, version.has_deleted_results)
+
+
 def _define_task(state: ClusterState, task: Task) -> TaskDefinition:
     model_id = task.versions[-1].model_id
     assert model_id is not None
@@ -36,6 +46,10 @@ def _define_task(state: ClusterState, task: Task) -> TaskDefinition:
         submit_time=task.submit_time,
         pending_changes=task.pending_changes,
         model_id=model_id,
+        earlier_versions=[_define_version(task, x) for x in list_versions(task)[:-1] if x.model_id],
+        panel_revision=task.panel.revision,
+        panel_quotas=task.panel.quotas,
+        candidate_numbers=task.panel.candidate_numbers if task.panel.parts else [],
         frozen_id=get_frozen_blob_id(state, task),
     )
 
@@ -43,6 +57,8 @@ def _define_task(state: ClusterState, task: Task) -> TaskDefinition:
 def _define_job(state: ClusterState, job: Job) -> JobDefinition:
     tasks = [_define_task(state, state.tasks[name]) for name in job.tasks]
     blob_ids = dict.fromkeys(filter(None, (job.model_id, *(task.model_id for task in tasks))))
+    for task in tasks:
+        blob_ids |= dict.fromkeys(x.model_id for x in task.earlier_versions if x.model_id)
     blob_ids |= dict.fromkeys(patch.blob_id for patch in job.patches)
     blob_ids |= dict.fromkeys(task.frozen_id for task in tasks if task.frozen_id)
     has_unreadable_inputs = bool(find_unreadable_inputs(state, job))

@@ -4,11 +4,13 @@ from collections.abc import Iterable
 
 from lomara.core.boxes.connections import reject_revoked_updates
 from lomara.core.boxes.site_rules import get_site_rules, set_site_rules
-from lomara.core.cells.messages import RootSettings, SiteAssigned
-from lomara.core.cells.outbox import broadcast_setting, send_message
-from lomara.core.cells.state import Peer, Quota
-from lomara.core.cells.support import check_support
+from lomara.core.cells.changes import send_changes
+from lomara.core.cells.messages import RootSettings, SiteAssigned, SiteMoving
+from lomara.core.cells.moves import export_drained_sites, set_site_cell, start_move
+from lomara.core.cells.outbox import send_message
+from lomara.core.cells.state import Peer, Quota, SiteMove
 from lomara.core.context import Context
+from lomara.core.jobs.demand import refresh_demand
 from lomara.core.state import ClusterState
 from lomara.protocol.cells import MAX_CELL_COUNT, ROOT_CELL
 from lomara.protocol.errors import LomaraError
@@ -44,7 +46,8 @@ def send_settings(state: ClusterState, cells: Iterable[int]) -> None:
 
 def apply_settings(context: Context, settings: RootSettings) -> None:
     state, previously_revoked = context.state, context.state.revoked
-    state.tenant_weights, state.site_cells = settings.tenant_weights, settings.site_cells
+    state.tenant_weights = settings.tenant_weights
+    state.site_cells = settings.site_cells | state.site_cells  # It may have exported a site.
     state.enrolled_boxes = settings.enrolled_boxes
     state.enrolled_gateways = settings.enrolled_gateways
     state.revoked, state.draining_nodes = settings.revoked, settings.draining_nodes
@@ -58,29 +61,34 @@ def apply_settings(context: Context, settings: RootSettings) -> None:
 
 
 def assign_site(context: Context, site: str, cell: int) -> None:
-    state = context.state
+    """A site of the root whose boxes have no lease arrives at once."""
+    state, owner = context.state, context.state.get_site_cell(site)
     if cell != ROOT_CELL and cell not in state.peers:
         cells = [ROOT_CELL, *sorted(state.peers)]
         raise LomaraError("not_found", f"cell {cell} does not exist; the cluster has {cells}")
-    owner = state.get_site_cell(site)
-    if owner != cell and (owner != ROOT_CELL or _has_connected(state, site)):
+    if move := state.site_moves.get(site):
+        if move.target == cell:
+            return
         raise LomaraError(
-            "conflict", f"site {site!r} belongs to cell {owner}, and sites cannot move yet"
+            "conflict", f"site {site!r} is moving to cell {move.target}; wait until it has arrived"
         )
     if cell != ROOT_CELL and cell not in state.active_cells:
+        _activate_cell(context, cell)
+    if owner == cell:
+        set_site_cell(state, SiteAssigned(site, cell))
+    else:
+        start_move(context, SiteMoving(site, SiteMove(owner, cell)))
+        export_drained_sites(context)
+
+
+def _activate_cell(context: Context, cell: int) -> None:
+    """From now on the cell has a replica of each job, and a part in each round that is sealed."""
+    state = context.state
+    if not state.active_cells:
         for task in state.tasks.values():
-            check_support(task.spec)
-        state.active_cells += (cell,)
-        for job in state.jobs.values():
-            job.quota = job.quota or Quota()
-            context.notify_job_changed(job)
-    set_site_cell(state, SiteAssigned(site, cell))
-
-
-def _has_connected(state: ClusterState, site: str) -> bool:
-    return site in state.gateway_sites or any(box.site == site for box in state.boxes.values())
-
-
-def set_site_cell(state: ClusterState, message: SiteAssigned) -> None:
-    state.site_cells = state.site_cells | {message.site: message.cell}
-    broadcast_setting(state, message)
+            task.panel.quotas = {ROOT_CELL: task.spec.evaluation_box_count}
+    state.active_cells += (cell,)
+    for job in state.jobs.values():
+        job.quota = job.quota or Quota()
+        refresh_demand(context, job, changed=True)
+    send_changes(context)  # The site's records name these jobs' tasks.

@@ -4,9 +4,20 @@ An outbox stores them encoded, so they are a part of the log format. None contai
 encoding would differ between replicas.
 """
 
-from lomara.core.cells.state import Medians, Quota, Reopening
+from lomara.core.cells.state import Medians, Quota, Reopening, SiteMove
 from lomara.core.commands import EnrolBox, SetDraining, SetRevoked, SetSiteRules, SetWeight
-from lomara.core.state import ManifestEntry, Mean, SiteMeans, StoredPatch, Sum, TaskKey
+from lomara.core.evaluations.state import PanelPart, ReservedMean
+from lomara.core.state import (
+    Box,
+    BoxResult,
+    ManifestEntry,
+    Mean,
+    ReceiptArchive,
+    SiteMeans,
+    StoredPatch,
+    Sum,
+    TaskKey,
+)
 from lomara.protocol.api import TaskChange
 from lomara.protocol.link import Tagged
 from lomara.protocol.quantization import QuantizedRounds
@@ -37,6 +48,19 @@ class SiteAssigned(Tagged):
     cell: int
 
 
+class SiteMoving(Tagged):
+    site: str
+    move: SiteMove
+
+
+class VersionDefinition(Record):
+    """An earlier version that the root retains."""
+
+    number: int
+    model_id: str | None  # None unless some cell may evaluate it.
+    has_deleted_results: bool
+
+
 class TaskDefinition(Record):
     id: str
     spec: TaskSpec
@@ -45,6 +69,10 @@ class TaskDefinition(Record):
     submit_time: float
     pending_changes: list[TaskChange]
     model_id: str  # Of its latest version.
+    earlier_versions: list[VersionDefinition]
+    panel_revision: int
+    panel_quotas: dict[int, int]
+    candidate_numbers: list[int]
     frozen_id: str | None = None  # The blob of its frozen tensors.
 
 
@@ -114,6 +142,20 @@ class RoundPart(Tagged):
     mean_patch_count: float
 
 
+class PanelChanged(Tagged):
+    task: TaskKey
+    part: PanelPart
+
+
+class ResultsCommitted(Tagged):
+    """One box's evaluation of a version, or a min_sum_size mean."""
+
+    task: TaskKey
+    version: int
+    results: dict[str, BoxResult]  # By box name.
+    has_site_mean: bool
+
+
 class BlobsReleased(Tagged):
     """The cell needs none of these, unless a message after applied_sequence names it again."""
 
@@ -121,13 +163,43 @@ class BlobsReleased(Tagged):
     applied_sequence: int
 
 
+# From a site's previous cell to the root, and from there to its next cell.
+
+
+class MovedResults(Record):
+    number: int  # Of the version.
+    results: dict[str, BoxResult]
+    reserved_means: list[ReservedMean]
+
+
+class MovedTask(Record):
+    task: TaskKey
+    latest_version: int
+    contributors: list[str]  # The site's boxes that have trained latest_version.
+    versions: list[MovedResults]
+
+
+class SiteExported(Tagged):
+    site: str
+    cell: int  # The target.
+    boxes: list[Box]  # They are offline, and have no lease.
+    receipt_archives: dict[str, ReceiptArchive]
+    sequence_floor: int
+    min_sum_size: int | None  # None if it has had no gateway.
+    tasks: list[MovedTask]
+
+
 Message = (
     RootSettings
     | ForwardedCommand
     | SiteAssigned
+    | SiteMoving
+    | SiteExported
     | JobsChanged
     | QuotasChanged
     | MediansChanged
     | RoundPart
+    | PanelChanged
+    | ResultsCommitted
     | BlobsReleased
 )

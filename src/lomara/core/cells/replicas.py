@@ -89,7 +89,7 @@ def _create_replica(context: Context, definition: JobDefinition, time_offset: fl
         remove_job(context, previous)
     for item in definition.tasks:
         if item.spec.name not in state.tasks:
-            versions = [_create_version(state, item, definition.latest_version, 0)]
+            versions = [_create_version(state, item.model_id, definition.latest_version)]
             submit_time = item.submit_time + time_offset
             task = Task(item.spec, item.info, item.status, "", submit_time, versions, id=item.id)
             state.tasks[item.spec.name] = task
@@ -103,10 +103,10 @@ def _create_replica(context: Context, definition: JobDefinition, time_offset: fl
 
 
 def _create_version(
-    state: ClusterState, definition: TaskDefinition, number: int, update_count: int
+    state: ClusterState, model_id: str, number: int, update_count: int = 0
 ) -> Version:
     """update_count has only the updates of this cell."""
-    model = get_blob(state, definition.model_id)
+    model = get_blob(state, model_id)
     retain_blob(state, model.id)
     return Version(
         number=number,
@@ -140,6 +140,8 @@ def _follow_definition(
         adopt_specs(context, job, previous_specs)
     elif any(spec is not task.spec for spec, task in zip(previous_specs, tasks, strict=True)):
         context.observer.on_weights_changed()
+    for task, item in zip(tasks, definition.tasks, strict=True):
+        _copy_panel(context, task, item)
     if job.abort_count < definition.abort_count:
         job.abort_count = definition.abort_count
         revoke_aborted_leases(context, job)
@@ -164,8 +166,8 @@ def _append_versions(context: Context, job: Job, definition: JobDefinition) -> N
     update_count = len(job.sealed_round.entries) if job.sealed_round else 0
     for item in definition.tasks:
         task = state.tasks[item.spec.name]
-        task.versions.append(_create_version(state, item, definition.latest_version, update_count))
-        apply_retention(context, task)
+        number = definition.latest_version
+        task.versions.append(_create_version(state, item.model_id, number, update_count))
     job.contributors = set()
     if job.sealed_round:  # A rollback publishes without one.
         end_sealed_round(context, job, job.sealed_round)
@@ -191,6 +193,31 @@ def _copy_fields(context: Context, job: Job, definition: JobDefinition) -> None:
     refresh_quantization(job)
     job.is_withheld, job.is_stalled = definition.is_withheld, definition.has_unreadable_inputs
     set_medians(context, job, definition.medians)
+
+
+def _copy_panel(context: Context, task: Task, definition: TaskDefinition) -> None:
+    """Keep this cell's results of each version for as long as the root does."""
+    state, panel = context.state, task.panel
+    panel.revision, panel.quotas = definition.panel_revision, definition.panel_quotas
+    panel.candidate_numbers = definition.candidate_numbers
+    apply_retention(context, task)
+    previous = {version.number: version for version in task.kept_versions}
+    task.kept_versions = []
+    for item in definition.earlier_versions:
+        version = previous.pop(item.number, None)
+        is_needed = item.number in panel.candidate_numbers or item.number in task.open_evaluations
+        if is_needed and item.model_id and version is None:
+            version = _create_version(state, item.model_id, item.number)
+            version.has_deleted_results = item.has_deleted_results
+            version.has_earlier_evaluations = True  # Only a contest needs further results.
+        elif is_needed and version and version.model_id is None:
+            version.model_id = item.model_id
+            retain_blob(state, item.model_id)
+        if version and (is_needed or not item.has_deleted_results):
+            task.kept_versions.append(version)
+    for version in previous.values():
+        release_blob(context, version.model_id)
+        task.open_evaluations.pop(version.number, None)
 
 
 def _is_spec_changed(previous: TaskSpec, task: Task) -> bool:

@@ -19,6 +19,11 @@ class Peer(Struct):
         return self.acknowledged_sequence + len(self.outbox)
 
 
+class SiteMove(Record):
+    source: int
+    target: int
+
+
 class PendingSum(Record):
     """A sum that no version includes yet."""
 

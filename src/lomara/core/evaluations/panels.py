@@ -3,14 +3,16 @@
 from collections import Counter
 from collections.abc import Collection
 
+from lomara.core.cells.messages import ResultsCommitted
 from lomara.core.context import Context
 from lomara.core.evaluations.strata import (
     can_evaluate,
     find_evaluators,
+    get_panel_size,
     is_available,
     select_members,
 )
-from lomara.core.state import Box, BoxResult, ClusterState, Panel, Task, Version
+from lomara.core.state import BoxResult, ClusterState, Panel, Task, Version
 from lomara.core.tasks.error_counts import record_error
 from lomara.core.updates.metrics import (
     add_scalars,
@@ -18,6 +20,7 @@ from lomara.core.updates.metrics import (
     allows_site_mean,
     count_non_finite,
     has_scalar,
+    is_non_finite,
     select_declared_scalars,
 )
 from lomara.protocol.box import Evaluation
@@ -44,12 +47,25 @@ def list_contested_versions(task: Task) -> list[Version]:
     return list_candidates(task) if len(task.panel.candidate_numbers) > 1 else []
 
 
-def _is_mean_incomplete(task: Task, version: Version) -> bool:
-    required_count = task.spec.evaluation_box_count
+def _get_required_count(state: ClusterState, task: Task) -> int:
+    """Only the root has the results of other cells."""
+    return task.spec.evaluation_box_count if state.is_root else get_panel_size(state, task)
+
+
+def _get_min_sum_sizes(state: ClusterState, task: Task) -> dict[str, int]:
+    sizes = state.gateway_sites
+    for part in task.panel.parts.values():
+        if part.min_sum_sizes:
+            sizes = sizes | part.min_sum_sizes
+    return sizes
+
+
+def _is_mean_incomplete(state: ClusterState, task: Task, version: Version) -> bool:
+    required_count = _get_required_count(state, task)
     if task.spec.max_versions == 0:  # It needs all results to finish, even after a change.
         return version.evaluation_count < required_count
     # min_sum_size can make a panel larger than evaluation_box_count.
-    required_count = max(required_count, len(task.panel.members))
+    required_count = max(required_count, len(task.panel.list_all_members()))
     return version.evaluation_count < required_count and not version.has_earlier_evaluations
 
 
@@ -59,10 +75,10 @@ def list_lacking_members(state: ClusterState, task: Task, version: Version) -> l
     A box of a site with min_sum_size evaluates a version only once, and with enough others: the
     difference of two means that share boxes could reveal one.
     """
-    panel, lacking = task.panel, {}
-    for name, site in panel.members.items():
+    panel, sizes, lacking = task.panel, _get_min_sum_sizes(state, task), {}
+    for name, site in panel.list_all_members().items():
         result = version.results.get(name)
-        is_pooled = state.gateway_sites.get(site, 1) > 1
+        is_pooled = sizes.get(site, 1) > 1
         if result is None:
             is_lacking = not (is_pooled and version.has_deleted_results)
         else:
@@ -71,20 +87,20 @@ def list_lacking_members(state: ClusterState, task: Task, version: Version) -> l
         if is_lacking:
             lacking[name] = site
     counts = Counter(lacking.values())
-    return [x for x, site in lacking.items() if counts[site] >= state.gateway_sites.get(site, 1)]
+    return [x for x, site in lacking.items() if counts[site] >= sizes.get(site, 1)]
 
 
 def list_missing_boxes(state: ClusterState, task: Task, version: Version) -> list[str]:
     """Return the members that should evaluate the version, also offline and failed ones."""
     is_contested = any(version is other for other in list_contested_versions(task))
-    if not (is_contested or _is_mean_incomplete(task, version)):
+    if not (is_contested or _is_mean_incomplete(state, task, version)):
         return []
     names = list_lacking_members(state, task, version)
     if task.spec.max_versions == 0 and state.time < task.submit_time + MAX_HOLD_SECONDS:
         # The boxes that have yet to connect would be too few for a mean of their own.
-        shortfall = task.spec.evaluation_box_count - version.evaluation_count - len(names)
-        sites = task.panel.members
-        return [x for x in names if not 0 < shortfall < state.gateway_sites.get(sites[x], 1)]
+        shortfall = _get_required_count(state, task) - version.evaluation_count - len(names)
+        sites, sizes = task.panel.list_all_members(), _get_min_sum_sizes(state, task)
+        return [x for x in names if not 0 < shortfall < sizes.get(sites[x], 1)]
     return names
 
 
@@ -105,16 +121,17 @@ def refresh_panel(context: Context, task: Task, failed_boxes: Collection[str]) -
     state, panel = context.state, task.panel
     unavailable = _list_unavailable_members(state, task, failed_boxes)
     interval = max(MIN_SELECTION_SECONDS, SELECTION_SECONDS_PER_BOX * len(state.boxes))
-    is_complete = len(panel.members) >= task.spec.evaluation_box_count and not unavailable
+    size = get_panel_size(state, task)
+    is_complete = len(panel.members) >= size and not unavailable
     if is_complete and panel.fleet_size == len(state.boxes):
         interval *= COMPLETE_PANEL_FACTOR
     is_due = panel.selection_time <= state.get_time_after(-interval)
-    if is_due or panel.box_count != task.spec.evaluation_box_count:
+    if is_due or panel.box_count != size or panel.supply is None:
         best_results = next((version.results for version in list_candidates(task)), {})
         columns = context.box_table.get_columns()
-        members = select_members(state, task, columns, failed_boxes, best_results)
+        members, panel.supply = select_members(state, task, columns, failed_boxes, best_results)
         panel.has_changed |= members != panel.members
-        panel.members, panel.box_count = members, task.spec.evaluation_box_count
+        panel.members, panel.box_count = members, size
         panel.selection_time, panel.fleet_size = state.time, len(state.boxes)
         is_short = len(members) < panel.box_count
         panel.awaits_paused_site = is_short and bool(find_evaluators(task, columns)[1].any())
@@ -132,55 +149,59 @@ def start_revision(task: Task) -> None:
         version.has_earlier_evaluations = version.evaluation_count > 0
 
 
-def record_evaluation(
+def create_results(
     state: ClusterState, task: Task, version: Version, evaluations: list[Evaluation]
-) -> bool:
-    """Store one box's result, or a min_sum_size mean. Return whether it has a declared scalar.
-
-    The version's published means take as many results as the panel has members. Later ones serve
-    only to compare it with other versions.
-    """
+) -> ResultsCommitted | None:
+    """Return one box's result or a min_sum_size mean, or None if it has no declared scalar."""
     spec, panel = task.spec, task.panel
     boxes = [state.boxes.get(parse_lease_id(item.lease)[0]) for item in evaluations]
-    # Each evaluation of a pool has the mean of all of them.
-    has_site_mean = all(allows_site_mean(box) for box in boxes if box)
     pool = evaluations[0].lease if len(evaluations) > 1 else ""
-    is_published, is_usable = _is_mean_incomplete(task, version), False
+    is_published, results = _is_mean_incomplete(state, task, version), {}
     for box, evaluation in zip(boxes, evaluations, strict=True):
         sample_count = evaluation.get_sample_count(spec.name)
         scalars = select_declared_scalars(spec, evaluation.scalars.get(spec.name, {}))
         if box is None or not (scalars and sample_count):
             continue
         weight = min(sample_count, spec.max_sample_count or sample_count)
-        result = BoxResult(weight, scalars, panel.revision, pool)
-        if is_published and box.name not in version.results:
-            _add_to_means(state, task, version, box, result, has_site_mean=has_site_mean)
-        version.results[box.name] = result
+        results[box.name] = BoxResult(weight, scalars, panel.revision, pool, box.site)
+        is_finite = not any(is_non_finite(scalars, name) for name in state.jobs[task.job].scalars)
+        if is_published and box.name not in version.results and not is_finite:
+            record_error(task, box, "evaluate.not_finite", state.time)
         if spec.best_metric is None or has_scalar(scalars, spec.best_metric):
             panel.boxes_without_metric.pop(box.name, None)
         else:
             record_error(task, box, "evaluate.no_metric", state.time)
             _remember_missing_metric(panel, box.name)
-        is_usable = panel.has_changed = True
-    return is_usable
+    if not results:
+        return None
+    # Each evaluation of a pool has the mean of all of them.
+    has_site_mean = all(allows_site_mean(box) for box in boxes if box)
+    return ResultsCommitted((spec.name, task.id), version.number, results, has_site_mean)
 
 
-def _add_to_means(
-    state: ClusterState,
-    task: Task,
-    version: Version,
-    box: Box,
-    result: BoxResult,
-    *,
-    has_site_mean: bool,
+def add_results(
+    state: ClusterState, task: Task, version: Version, committed: ResultsCommitted
 ) -> None:
-    job = state.jobs[task.job]
-    version.evaluation_count += 1
-    add_scalars(job, version.evaluation, result.scalars, result.weight)
-    if count_non_finite(job.scalars, version.evaluation, result.scalars):
-        record_error(task, box, "evaluate.not_finite", state.time)
-    if has_site_mean:
-        add_site_scalars(job, version.site_evaluations, box, result.scalars, result.weight)
+    """The version's published means take as many results as the panel has members.
+
+    Later ones serve only to compare it with other versions.
+    """
+    job, is_published = state.jobs[task.job], _is_mean_incomplete(state, task, version)
+    revision = next(iter(committed.results.values())).revision
+    if revision != task.panel.revision and task.spec.max_versions != 0:
+        # Another cell committed it before it learned of a change. No mean mixes two revisions.
+        is_published &= not version.evaluation_count
+        version.has_earlier_evaluations |= is_published
+    for name, result in committed.results.items():
+        if is_published and name not in version.results:
+            version.evaluation_count += 1
+            add_scalars(job, version.evaluation, result.scalars, result.weight)
+            count_non_finite(job.scalars, version.evaluation, result.scalars)
+            if committed.has_site_mean:
+                means = version.site_evaluations
+                add_site_scalars(job, means, result.site, result.scalars, result.weight)
+        version.results[name] = result
+    task.panel.has_changed = True
 
 
 def _remember_missing_metric(panel: Panel, box_name: str) -> None:
@@ -191,8 +212,9 @@ def _remember_missing_metric(panel: Panel, box_name: str) -> None:
 
 def count_panel_boxes(state: ClusterState, task: Task) -> dict[str, int]:
     """Count by site. In a task that only evaluates, a box with a result is no longer a member."""
-    sites = dict(task.panel.members)
+    sites = dict(task.panel.list_all_members())
     if task.spec.max_versions == 0:
-        boxes = (state.boxes.get(name) for name in task.versions[-1].results)
-        sites |= {box.name: box.site for box in boxes if box}
+        for name, result in task.versions[-1].results.items():
+            if site := state.boxes[name].site if name in state.boxes else result.site:
+                sites[name] = site
     return dict(Counter(sorted(sites.values())))

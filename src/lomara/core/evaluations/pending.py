@@ -4,6 +4,7 @@ A review derives this from the panels and the committed results. Whatever loses 
 review finds it missing, and its evaluation is leased again.
 """
 
+from lomara.core.cells.panels import divide_panel, send_panel_part
 from lomara.core.context import Context
 from lomara.core.evaluations.means import can_be_leased, review_means
 from lomara.core.evaluations.panels import (
@@ -19,6 +20,7 @@ from lomara.core.evaluations.retries import (
     is_replacement_due,
 )
 from lomara.core.evaluations.state import OpenEvaluation, PendingEvaluation
+from lomara.core.evaluations.strata import get_panel_size
 from lomara.core.state import ClusterState, Job, Task, Version
 from lomara.core.tasks.retention import apply_retention, get_version
 
@@ -42,6 +44,7 @@ def review_evaluations(context: Context, job: Job, accepts_leases: bool) -> None
             missing_count += _review_task(context, job, task)
         elif task.open_evaluations:
             task.open_evaluations, task.evaluation_retries = {}, {}
+            task.panel.parts, task.panel.sent_part = {}, None
             apply_retention(context, task)
     if not accepts_leases:
         job.pending_evaluations = {}
@@ -60,11 +63,26 @@ def _compute_review_time(
     """Return None if only a publication or a command can give the job further evaluations."""
     if missing_count and (job.pending_evaluations or job.leases or any(map(_is_retrying, tasks))):
         return state.get_time_after(REVIEW_SECONDS + REVIEW_SECONDS_PER_RESULT * missing_count)
-    lacks_boxes = any(x.versions[-1].evaluation_count < x.spec.evaluation_box_count for x in tasks)
-    if not (missing_count or lacks_boxes):
-        return None
+    if not (missing_count or any(_lacks_boxes(state, task) for task in tasks)):
+        # Another cell may come to need this one's boxes.
+        is_needed = state.has_cells and any(task.open_evaluations for task in tasks)
+        is_running = tasks[0].status == "running"
+        return state.get_time_after(IDLE_REVIEW_SECONDS) if is_needed and is_running else None
     seconds = REVIEW_SECONDS if tasks[0].status == "running" else IDLE_REVIEW_SECONDS
     return state.get_time_after(seconds + REVIEW_SECONDS_PER_RESULT * missing_count)
+
+
+def request_review(state: ClusterState, task: Task) -> None:
+    job, time = state.jobs[task.job], state.get_time_after(REVIEW_SECONDS)
+    if job.evaluation_review_time is None or time < job.evaluation_review_time:
+        job.evaluation_review_time = time
+
+
+def _lacks_boxes(state: ClusterState, task: Task) -> bool:
+    required_count = task.spec.evaluation_box_count
+    if required_count and not state.is_root:
+        required_count = get_panel_size(state, task)
+    return task.versions[-1].evaluation_count < required_count
 
 
 def _is_retrying(task: Task) -> bool:
@@ -75,13 +93,19 @@ def _review_task(context: Context, job: Job, task: Task) -> int:
     """Add the task's evaluations to job.pending_evaluations, and count its missing results."""
     state, latest = context.state, task.versions[-1]
     refresh_panel(context, task, find_boxes_to_replace(task))
+    if state.active_cells:
+        divide_panel(context, task)
+        if task.panel.box_count != get_panel_size(state, task):
+            refresh_panel(context, task, find_boxes_to_replace(task))
     if task.panel.has_changed:
         apply_retention(context, task)  # It ranks the versions, which decides the contested ones.
     required_numbers = _open_required_versions(state, task)
     pending: dict[int, list[str]] = {}  # The boxes that can be leased now, by version.
     closed_numbers, blocked_numbers, missing_count = [], [], 0
     panel = task.panel
-    awaits_members = not panel.members or panel.awaits_paused_site or is_replacement_due(task)
+    # A cell with a quota of 0 awaits no member, unless the root has yet to divide the panel.
+    is_empty = not panel.members and (panel.box_count > 0 or not any(panel.quotas.values()))
+    awaits_members = is_empty or panel.awaits_paused_site or is_replacement_due(task)
     for number in sorted(task.open_evaluations):
         version = get_version(task, number)
         box_names = review_means(context, task, version, _list_awaited_boxes(state, task, version))
@@ -113,6 +137,8 @@ def _review_task(context: Context, job: Job, task: Task) -> int:
         for name in pending[number]:
             item = _create_pending_evaluation(task, name, number)
             job.pending_evaluations.setdefault(name, []).append(item)
+    if not state.is_root:
+        send_panel_part(state, task)
     return missing_count
 
 
@@ -138,6 +164,14 @@ def list_undecided_numbers(state: ClusterState, task: Task) -> list[int]:
         is_awaited = panel.awaits_paused_site or _list_awaited_boxes(state, task, version)
         if is_awaited and ranking not in version.lost_rankings:
             numbers.add(number)
+    for part in panel.parts.values():
+        for number in part.open_numbers:
+            remote = task.find_version(number)
+            if remote is None or remote.model_id is None or ranking in remote.lost_rankings:
+                continue
+            missing_boxes = set(list_missing_boxes(state, task, remote)) & part.members.keys()
+            if part.awaits_paused_site or missing_boxes - part.failing_members.keys():
+                numbers.add(number)
     return sorted(numbers.difference(panel.candidate_numbers[:1]))
 
 

@@ -36,7 +36,10 @@ def record_ranking(task: Task, spec: TaskSpec) -> None:
 
 def is_open(task: Task, version: Version) -> bool:
     """Whether the version may get further results."""
-    return version.number in task.open_evaluations
+    number = version.number
+    return number in task.open_evaluations or any(
+        part.is_open(number) for part in task.panel.parts.values()
+    )
 
 
 class _Comparator:
@@ -45,12 +48,13 @@ class _Comparator:
     def __init__(self, state: ClusterState, task: Task, ranking: Ranking) -> None:
         self._state, self._task, self._ranking = state, task, ranking
         self._awaited_members: dict[int, set[str]] = {}  # By version number.
+        self._unavailable_members = set(task.panel.list_all_unavailable_members())
 
     def _get_awaited_members(self, version: Version) -> set[str]:
         """Return the available members whose result the version lacks."""
         if version.number not in self._awaited_members:
             names = set(list_lacking_members(self._state, self._task, version))
-            names.difference_update(self._task.panel.unavailable_members)
+            names.difference_update(self._unavailable_members)
             self._awaited_members[version.number] = names
         return self._awaited_members[version.number]
 
@@ -86,13 +90,13 @@ class _Comparator:
         if not ranking.uses_evaluation:
             return True
         awaited = self._get_awaited_members(version)
-        if (awaited or self._task.panel.awaits_paused_site) and is_open(self._task, version):
+        if (awaited or self._task.panel.awaits_any_paused_site) and is_open(self._task, version):
             return False
         if not self._get_awaited_members(rival) <= awaited:
             return False
         names = list_paired_names(*pair, ranking.metric)
         # A model is not deleted for the results of a minority, while the other members may follow.
-        unpaired = (awaited | set(self._task.panel.unavailable_members)).difference(names)
+        unpaired = (awaited | self._unavailable_members).difference(names)
         if len(names) <= min(len(unpaired), version.evaluation_count // 2):
             return False
         difference = compare_results(*pair, names, ranking)

@@ -1,7 +1,10 @@
 """Commit of evaluations: the result of one lease, or the mean of a site with min_sum_size."""
 
+from lomara.core.cells.messages import PanelChanged, ResultsCommitted
+from lomara.core.cells.outbox import send_to_root
 from lomara.core.context import Context
-from lomara.core.evaluations.panels import record_evaluation, start_revision
+from lomara.core.evaluations.panels import add_results, create_results, start_revision
+from lomara.core.evaluations.pending import request_review
 from lomara.core.evaluations.state import HeldEvaluation
 from lomara.core.jobs.demand import finish_if_complete, refresh_demand
 from lomara.core.leases.lifecycle import (
@@ -91,13 +94,37 @@ def _record_result(
     context: Context, task: Task, version: Version, evaluations: list[Evaluation]
 ) -> bool:
     """Return False, and change nothing, if the result has no declared scalar."""
-    state, previous_count = context.state, version.evaluation_count
-    if not record_evaluation(state, task, version, evaluations):
+    if (results := create_results(context.state, task, version, evaluations)) is None:
         return False
-    full_counts = task.spec.evaluation_box_count, len(task.panel.members)
+    if not context.state.is_root:
+        send_to_root(context.state, results)
+    _store_results(context, task, version, results)
+    return True
+
+
+def add_remote_results(context: Context, message: ResultsCommitted) -> None:
+    for task in context.state.find_tasks([message.task]):
+        version = task.find_version(message.version)
+        if version is not None and version.model_id is not None:
+            _store_results(context, task, version, message)
+            request_review(context.state, task)
+
+
+def set_panel_part(context: Context, cell: int, message: PanelChanged) -> None:
+    for task in context.state.find_tasks([message.task]):
+        if task.spec.evaluation_box_count:
+            task.panel.parts[cell], task.panel.has_changed = message.part, True
+            context.state.jobs[task.job].evaluation_review_time = context.state.time
+
+
+def _store_results(
+    context: Context, task: Task, version: Version, results: ResultsCommitted
+) -> None:
+    state, previous_count = context.state, version.evaluation_count
+    add_results(state, task, version, results)
+    full_counts = task.spec.evaluation_box_count, len(task.panel.list_all_members())
     if any(previous_count < count <= version.evaluation_count for count in full_counts):
         apply_retention(context, task)  # A client that sees the full count also sees the new best.
     job = state.jobs[task.job]
     if finish_if_complete(state, task, job):
         refresh_demand(context, job, changed=True)
-    return True

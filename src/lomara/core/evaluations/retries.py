@@ -19,6 +19,15 @@ def list_failing_boxes(task: Task) -> list[str]:
     return [name for name, retry in task.evaluation_retries.items() if retry.is_failing]
 
 
+def find_failing_members(task: Task) -> dict[str, str]:
+    """Return each one's error type, in the root for all cells."""
+    names = (name for name in list_failing_boxes(task) if name in task.panel.members)
+    members = {name: task.evaluation_retries[name].error_type for name in names}
+    for part in task.panel.parts.values():
+        members |= part.failing_members
+    return members
+
+
 def find_boxes_to_replace(task: Task) -> frozenset[str]:
     names = list_failing_boxes(task)
     return frozenset(names if len(names) <= _get_max_replacement_count(task) else ())

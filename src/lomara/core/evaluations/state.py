@@ -1,6 +1,6 @@
 """The replicated state of the evaluations that have no committed result yet."""
 
-from msgspec import Struct
+from msgspec import Struct, field
 
 from lomara.protocol.values import Record
 
@@ -73,3 +73,28 @@ class OpenEvaluation(Struct):
 
     held: dict[str, HeldEvaluation] = {}  # By box name.
     failure_counts: dict[str, int] = {}  # Of each box's leases of this version.
+
+
+class PanelSupply(Record):
+    """The boxes of one cell that could be members of a task's panel."""
+
+    site_count: int
+    box_count: int  # Offline ones too.
+    available_count: int  # With those that have their result for a task that only evaluates.
+    usable_count: int  # With the unavailable ones too.
+
+
+class PanelPart(Record):
+    """What the root knows of another cell's members. The first fields are those of its Panel."""
+
+    members: dict[str, str] = field(default_factory=dict)
+    unavailable_members: list[str] = field(default_factory=list)
+    awaits_paused_site: bool = False
+    supply: PanelSupply | None = None
+    failing_members: dict[str, str] = field(default_factory=dict)  # With each one's error type.
+    min_sum_sizes: dict[str, int] = field(default_factory=dict)  # By site, those above 1.
+    open_numbers: list[int] = field(default_factory=list)
+    latest_number: int = -1  # The cell will open each later version.
+
+    def is_open(self, number: int) -> bool:
+        return number > self.latest_number or number in self.open_numbers

@@ -11,6 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from lomara.core.boxes.table import BoxColumns
+from lomara.core.evaluations.state import PanelSupply
 from lomara.core.state import Box, ClusterState, Task
 from lomara.protocol.box import Capacity
 from lomara.protocol.eligibility import is_job_offered
@@ -52,6 +53,23 @@ class _Stratum:
 
     def _list_names(self, is_selected: NDArray[np.bool_]) -> list[str]:
         return [box.name for box in self.candidates.columns.list_site_boxes(self.site, is_selected)]
+
+
+def get_panel_size(state: ClusterState, task: Task) -> int:
+    """Return this cell's part of evaluation_box_count."""
+    if state.has_cells:
+        return task.panel.quotas.get(state.cell, 0)
+    return task.spec.evaluation_box_count
+
+
+def _count_finished_boxes(state: ClusterState, task: Task) -> int:
+    """Count this cell's boxes that have their result for a task that only evaluates."""
+    latest = task.versions[-1]
+    if task.spec.max_versions != 0:
+        return 0
+    if state.active_cells:
+        return sum(state.get_site_cell(x.site) == state.cell for x in latest.results.values())
+    return latest.evaluation_count
 
 
 def can_evaluate(task: Task, box: Box) -> bool:
@@ -104,7 +122,7 @@ def _compute_min_downlink(task: Task) -> float:
     return task.stored_size / BYTES_PER_MEGABIT / max_seconds
 
 
-def _hash_name(task: Task, name: str) -> bytes:
+def hash_name(task: Task, name: str) -> bytes:
     """Each task has its own order of sites and boxes, which spreads the load of evaluations."""
     return hashlib.blake2b(f"{task.spec.name}/{name}".encode(), digest_size=8).digest()
 
@@ -170,11 +188,10 @@ def _allocate_boxes(
         stratum = strata[site]
         fraction = (stratum.finished_count + stratum.selected_count) / stratum.box_count
         is_new = stratum.selected_count >= member_counts[site]
-        return fraction, is_new, _hash_name(task, site), site
+        return fraction, is_new, hash_name(task, site), site
 
-    remaining_count = task.spec.evaluation_box_count - reserved_count
-    if task.spec.max_versions == 0:
-        remaining_count -= task.versions[-1].evaluation_count
+    remaining_count = get_panel_size(state, task) - reserved_count
+    remaining_count -= _count_finished_boxes(state, task)
     remaining_count -= sum(stratum.selected_count for stratum in strata.values())
     queue = sorted(get_priority(site) for site, count in max_counts.items() if count)
     while queue and remaining_count > 0:
@@ -193,7 +210,7 @@ def _select_site_boxes(
     members, count = task.panel.members, stratum.selected_count
 
     def get_rank(name: str) -> tuple[bool, bool, bytes]:
-        return name not in members, name not in preferred_boxes, _hash_name(task, name)
+        return name not in members, name not in preferred_boxes, hash_name(task, name)
 
     selected = stratum.available_members
     if len(selected) != count:
@@ -233,7 +250,7 @@ def _avoid_overlap(
     versions = [version for version in task.kept_versions + task.versions if version.results]
 
     def get_rank(name: str) -> tuple[bool, bytes]:
-        return any(name in version.results for version in versions), _hash_name(task, name)
+        return any(name in version.results for version in versions), hash_name(task, name)
 
     return heapq.nsmallest(len(selected), others, key=get_rank)
 
@@ -244,8 +261,8 @@ def select_members(
     columns: BoxColumns,
     failed_boxes: Collection[str],
     preferred_boxes: Collection[str],
-) -> dict[str, str]:
-    """Return the site of each box of the next panel.
+) -> tuple[dict[str, str], PanelSupply]:
+    """Return the site of each box of the next panel, and the boxes that it could have had.
 
     Within a site, the present members come first, and then preferred_boxes.
     """
@@ -267,4 +284,17 @@ def select_members(
         if state.gateway_sites.get(site, 1) > 1 and task.spec.max_versions != 0:
             selected = _avoid_overlap(task, site, stratum, selected, state.gateway_sites[site])
         members |= dict.fromkeys(sorted(selected), site)
-    return members
+    finished_count = _count_finished_boxes(state, task)
+    available_sizes = _list_selectable_counts(state, available_counts)
+    supply = PanelSupply(
+        site_count=len(available_sizes),
+        box_count=sum(stratum.box_count for stratum in strata.values()),
+        available_count=finished_count + sum(available_sizes),
+        usable_count=finished_count + sum(_list_selectable_counts(state, total_counts)),
+    )
+    return members, supply
+
+
+def _list_selectable_counts(state: ClusterState, counts: Mapping[str, int]) -> list[int]:
+    """A site with fewer boxes than its min_sum_size provides none."""
+    return [count for site, count in counts.items() if count >= state.gateway_sites.get(site, 1)]

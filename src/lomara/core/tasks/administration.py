@@ -4,7 +4,6 @@ from msgspec.structs import replace
 
 from lomara.core.blobs import add_blob, discard_blobs, is_referenceable
 from lomara.core.cells.outbox import broadcast_setting
-from lomara.core.cells.support import check_support
 from lomara.core.commands import ChangeTask, SetWeight, SubmitTask
 from lomara.core.context import Context
 from lomara.core.jobs.composition import create_job, remove_job, sort_by_submission, split_job
@@ -71,8 +70,6 @@ def submit_task(context: Context, command: SubmitTask) -> None:
             "unavailable", f"the initial model was not stored on {state.copy_count} nodes in time"
         )
     check_bundle(state, spec)
-    if state.active_cells:
-        check_support(spec)
     validate_family_member(state, spec, command.info)
 
     incumbent = find_joinable_job(state, spec)

@@ -8,7 +8,6 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from lomara.core.cells.support import check_support
 from lomara.core.context import Context
 from lomara.core.evaluations.ranking import record_ranking
 from lomara.core.evaluations.results import (
@@ -238,8 +237,6 @@ def _validate_changes(state: ClusterState, task: Task, added: TaskChange) -> Tas
             )
         if change is added:
             check_bundle(state, spec)
-            if state.active_cells:
-                check_support(spec)
             result = spec
     return result
 

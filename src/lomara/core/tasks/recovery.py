@@ -51,6 +51,7 @@ def set_unreadable_blobs(context: Context, command: SetUnreadableBlobs) -> None:
             refresh_demand(context, job, changed=True)
         elif job.evaluation_review_time is not None:  # It may evaluate an earlier version.
             refresh_evaluations(context, job)
+            context.mark_job(job)
 
 
 def _is_readable(state: ClusterState, blob_id: str | None) -> bool:
@@ -172,6 +173,7 @@ def recover_task(context: Context, task: Task) -> None:
         discard_lost_history(context, state.tasks[name], history)
     if histories and not groups:
         _revoke_blocked_evaluations(context, job)
+        context.mark_job(job)
         refresh_evaluations(context, job)
     if len(groups) > 1:
         partition = [group.tasks for group in groups]

@@ -82,7 +82,10 @@ def apply_retention(context: Context, task: Task) -> None:
         _trim_replica(context, task)
         return
     retained = _list_retained_versions(task)
+    previous_numbers = task.panel.candidate_numbers
     candidate_numbers = update_candidates(context.state, task, retained)
+    if task.panel.parts and task.panel.candidate_numbers != previous_numbers:
+        context.mark_job(context.state.jobs[task.job])
     first_recent_number = task.versions[-1].number - task.spec.retain_versions + 1
     result_count = 0
     for version in reversed(retained):
@@ -99,10 +102,14 @@ def apply_retention(context: Context, task: Task) -> None:
 
 
 def _trim_replica(context: Context, task: Task) -> None:
-    """A cell other than the root needs only the latest version."""
-    for version in task.versions[:-1]:
-        release_version(context, version)
+    """Another cell keeps the models that its boxes may evaluate. The root ranks the versions."""
+    task.kept_versions += task.versions[:-1]
     del task.versions[:-1]
+    task.panel.has_changed = False
+    for version in task.kept_versions:
+        if version.number not in task.panel.candidate_numbers and not is_open(task, version):
+            release_blob(context, version.model_id)
+            version.model_id = None
 
 
 def pin_version(context: Context, task: Task, number: int, is_pinned: bool) -> None:

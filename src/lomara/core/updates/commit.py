@@ -190,8 +190,9 @@ def _add_sum(state: ClusterState, job: Job, report: SumStored, leases: list[Leas
                 if best_metric and is_non_finite(scalars, best_metric):
                     record_error(task, state.boxes[box_name], "not_finite", state.time)
                 by_site = current.site_metrics.setdefault(name, {})
-                if state.boxes[box_name].site not in omitted_sites:
-                    add_site_scalars(job, by_site, state.boxes[box_name], scalars, weight)
+                box = state.boxes[box_name]
+                if box.site not in omitted_sites and allows_site_mean(box):
+                    add_site_scalars(job, by_site, box.site, scalars, weight)
 
 
 def _find_sites_without_mean(state: ClusterState, box_names: list[str]) -> set[str]:
@@ -256,5 +257,7 @@ def resolve_update(context: Context, worker_name: str, lease_id: str) -> None:
             context.orders[holder].append(CheckHeldUpdate(lease_id))
         elif not may_be_held or state.time > lease.deadline + wait_seconds:
             revoke_lease(context, lease)
-    if answer := get_answer(state, lease_id):
+    site = state.enrolled_boxes.get(lease_id.rpartition(":")[0])
+    is_own_box = site is None or state.get_site_cell(site) == state.cell
+    if is_own_box and (answer := get_answer(state, lease_id)):
         context.orders[worker_name].append(AnswerBox(answer))

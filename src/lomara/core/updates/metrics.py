@@ -49,10 +49,11 @@ def allows_site_mean(box: Box) -> bool:
 
 
 def add_site_scalars(
-    job: Job, sites: dict[str, SiteMeans], box: Box, scalars: dict[str, float], weight: float
+    job: Job, sites: dict[str, SiteMeans], name: str, scalars: dict[str, float], weight: float
 ) -> None:
-    if job.scalars and allows_site_mean(box):
-        site = sites.get(box.site) or sites.setdefault(box.site, SiteMeans({}))
+    """The caller has checked that the site allows a mean."""
+    if job.scalars:
+        site = sites.get(name) or sites.setdefault(name, SiteMeans({}))
         site.report_count += 1
         add_scalars(job, site.means, scalars, weight)
         count_non_finite(job.scalars, site.means, scalars)

@@ -30,7 +30,8 @@ def assign_new_site(state: ClusterState, site: str) -> list[Command]:
 def get_site_cell(call: Call) -> SiteCell:
     get_rules(call)
     state, site = call.state, call.parameters["site"]
-    return SiteCell(site, state.get_site_cell(site))
+    move = state.site_moves.get(site)
+    return SiteCell(site, state.get_site_cell(site), move.target if move else None)
 
 
 def set_site_cell(call: Call) -> Change:
