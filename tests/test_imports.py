@@ -169,3 +169,15 @@ def test_only_the_clock_computes_with_time_scale() -> None:
     # The simulators and their commands choose the scale, and size their runs by it.
     exempt_prefixes = ("simulation/", "cli/", "migration/frozen/")
     assert [x for x in paths if not x.startswith(exempt_prefixes)] == ["protocol/clock.py"]
+
+
+def test_no_test_imports_another() -> None:
+    """The scripts beside a release's stored data run in that release's checkout."""
+    paths = [
+        path.relative_to(ROOT).as_posix()
+        for path in (ROOT / "tests").rglob("*.py")
+        if not path.parent.name.startswith("release-")
+        and re.search(r"^\s*from \w+\.test_\w+ import", path.read_text(), re.MULTILINE)
+    ]
+
+    assert paths == [], "shared helpers belong in tests/support"

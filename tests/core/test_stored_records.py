@@ -1,8 +1,8 @@
 """Bundles, evaluations, usage and sites' records after a loss, a restart or an upgrade."""
 
 import pytest
-from core.test_state_machine import Scenario
-from core.test_usage import START_TIME, get_usage
+from support.scenario import Scenario
+from support.usage import START_TIME, get_usage
 
 from lomara.core import commands
 from lomara.protocol import link

@@ -1,11 +1,10 @@
 """The account of device time and bytes, the sites' metrics and the record of splits."""
 
-from datetime import UTC, datetime
-
 import pytest
-from core.test_state_machine import FAMILY, Scenario
 from msgspec.structs import astuple
 from support.evaluations import run_evaluation_lease
+from support.scenario import FAMILY, Scenario
+from support.usage import START_TIME, get_usage
 
 from lomara.coordinator.site_hours import list_clock_commands
 from lomara.core import commands
@@ -16,8 +15,6 @@ from lomara.grouping.decision import decide_split, explain_split
 from lomara.leadership.formats import decode_snapshot, encode_snapshot
 from lomara.protocol import link
 from lomara.protocol.box import Capacity, Hello, PrivacyRules, Release
-
-START_TIME = datetime(2026, 12, 31, 23, 58, tzinfo=UTC).timestamp()
 
 
 def join_box(scenario, box, site="site", running=(), uploaded=(), releases=(), **keys):
@@ -32,18 +29,6 @@ def scenario():
     scenario.apply(commands.SetWallTime(START_TIME))
     join_box(scenario, "a")
     return scenario
-
-
-def get_usage(state, task="task"):
-    """Return (device seconds, revoked seconds, upload bytes, download bytes) by month and site."""
-    return {
-        (month, site): astuple(usage)
-        for records in state.task_records.values()
-        for record in records
-        if record.spec.name == task
-        for month, sites in record.usage.items()
-        for site, usage in sites.items()
-    }
 
 
 def test_usage_is_kept_by_month_and_site_after_a_deletion_and_a_snapshot(scenario):

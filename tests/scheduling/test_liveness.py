@@ -32,7 +32,8 @@ def failing_box(monkeypatch):
     def start_or_fail_leases(fleet, grant, upload_bytes):
         for order in grant.leases:
             if grant.terms.job == "failing" and order.lease.startswith("sim-0:"):
-                fleet._worker.reports.append(BoxSent(Release(order.lease, "failed", "ValueError")))
+                box = fleet._online_boxes[order.connection]
+                box.home.reports.append(BoxSent(Release(order.lease, "failed", "ValueError")))
             else:
                 start_leases(fleet, replace(grant, leases=[order]), upload_bytes)
 

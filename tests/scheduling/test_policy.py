@@ -333,7 +333,8 @@ def test_trainer_that_always_fails_is_retried_ever_more_slowly(monkeypatch):
     def fail_leases(fleet, grant, upload_bytes):
         for order in grant.leases:
             failure_times.append(simulator.timeline.now)
-            fleet._worker.reports.append(BoxSent(Release(order.lease, "failed", "ValueError")))
+            box = fleet._online_boxes[order.connection]
+            box.home.reports.append(BoxSent(Release(order.lease, "failed", "ValueError")))
 
     monkeypatch.setattr(VirtualFleet, "start_leases", fail_leases)
     simulator = Simulator(create_workload([create_boxes(1)], [create_task("a")]))

@@ -185,9 +185,10 @@ class ControlService:
         changed = {
             site: item for site, item in self._gateways.items() if item != previous.get(site)
         }
-        for connection in list(self._by_box.values()) if changed else ():
-            if connection.site in changed:
-                connection.send(Heartbeat(changed[connection.site]))
+        if changed:
+            for connection in list(self._by_box.values()):
+                if connection.site in changed:
+                    connection.send(Heartbeat(changed[connection.site]))
 
     def welcome_box(self, order: WelcomeBox) -> None:
         connection = self._connections.get(order.connection)

@@ -68,11 +68,13 @@ def get_outlook(
     """Return the forecast for a running task, or what it has met if it lags."""
     if job.is_waiting and not is_waiting_for_members(job.job):
         return Outlook(0.0, 0.0, 0.0, "", [])  # It needs an unreadable blob, and no setting helps.
-    others = [
-        (other.job.spec, other.supply, other.ledger.entitled_slot_count)
-        for other in (scheduler.fleet.jobs if job.is_synchronous else ())
-        if other.is_pending and not other.is_waiting and other is not job
-    ]
+    others = []
+    if job.is_synchronous:
+        others = [
+            (other.job.spec, other.supply, other.ledger.entitled_slot_count)
+            for other in scheduler.fleet.jobs
+            if other.is_pending and not other.is_waiting and other is not job
+        ]
     # The limits apply to a merged job as a whole, and the task is entitled to its part.
     demand = (job.job.spec, job.supply, job.ledger.entitled_slot_count)
     slot_count = float(scheduler.planner.capacity[0])

@@ -36,17 +36,18 @@ def check_overdue_rounds(run: Run) -> Iterator[str]:
     recovery_time = max((fault.time for fault in run.faults), default=-math.inf)
     publish_times = {version.task: version.time for version in run.versions}
     margin = ClusterClock(run.end.time_scale).to_cluster_seconds(MAX_AGGREGATION_SECONDS)
-    for pending in run.pending_lists if open_fault_count <= 0 else ():
-        task = run.tasks[pending.task]
-        overdue_time = pending.time - (task.max_staleness + 2) * task.round_seconds - margin
-        boxes = {
-            lease.start.box
-            for lease in list_counted_leases(run, pending)
-            if lease.ack_time is not None and lease.ack_time < overdue_time
-        }
-        is_idle = max(recovery_time, publish_times.get(pending.task, -math.inf)) < overdue_time
-        if is_idle and len(boxes) >= max(1, task.min_updates):
-            yield (
-                f"{pending.task} has not published the updates of {len(boxes)} boxes at "
-                f"{pending.time:.3f}, which met its minimum before {overdue_time:.3f}"
-            )
+    if open_fault_count <= 0:
+        for pending in run.pending_lists:
+            task = run.tasks[pending.task]
+            overdue_time = pending.time - (task.max_staleness + 2) * task.round_seconds - margin
+            boxes = {
+                lease.start.box
+                for lease in list_counted_leases(run, pending)
+                if lease.ack_time is not None and lease.ack_time < overdue_time
+            }
+            is_idle = max(recovery_time, publish_times.get(pending.task, -math.inf)) < overdue_time
+            if is_idle and len(boxes) >= max(1, task.min_updates):
+                yield (
+                    f"{pending.task} has not published the updates of {len(boxes)} boxes at "
+                    f"{pending.time:.3f}, which met its minimum before {overdue_time:.3f}"
+                )

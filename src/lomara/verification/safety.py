@@ -193,11 +193,12 @@ def list_partitions(run: Run) -> list[tuple[str, float, float]]:
     partitions = []
     start_times: dict[str, float] = {}
     for fault in run.faults:
-        for node in fault.nodes if fault.action == "partition" else ():
-            if isinstance(fault, FaultStart):
-                start_times.setdefault(node, fault.time)
-            elif node in start_times:
-                partitions.append((node, start_times.pop(node), fault.time))
+        if fault.action == "partition":
+            for node in fault.nodes:
+                if isinstance(fault, FaultStart):
+                    start_times.setdefault(node, fault.time)
+                elif node in start_times:
+                    partitions.append((node, start_times.pop(node), fault.time))
     return partitions + [(node, time, math.inf) for node, time in start_times.items()]
 
 

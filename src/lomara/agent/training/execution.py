@@ -225,9 +225,10 @@ class Execution:
                 changes = {task: x[name].astype(dtype) - initial for task, x in models.items()}
                 mean = np.asarray(initial + np.mean([changes[x] for x in trained_tasks], axis=0))
                 # Statistics follow the shared inputs, and would pull every cosine toward 1.
-                for task in () if is_statistic(name, self._request.buffer_tensors) else models:
-                    delta = changes[task]
-                    deltas[task] += [delta.real, delta.imag] if dtype.kind == "c" else [delta]
+                if not is_statistic(name, self._request.buffer_tensors):
+                    for task in models:
+                        delta = changes[task]
+                        deltas[task] += [delta.real, delta.imag] if dtype.kind == "c" else [delta]
             for model in models.values():
                 model[name] = mean
         return measure_cosine_affinity(list(deltas.values()))

@@ -67,11 +67,12 @@ def create_head_rules(state: ClusterState, job: Job, sealed: Round) -> dict[str,
 def record_empty_members(job: Job, box_name: str, update: Update) -> None:
     """Call before the box is added to the open round's `boxes`."""
     current = job.open_round
-    for task in job.tasks if update.members or current.empty_boxes else ():
-        if update.get_member_weight(task):
-            current.empty_boxes.get(task, set()).discard(box_name)
-        elif box_name not in current.boxes:
-            current.empty_boxes.setdefault(task, set()).add(box_name)
+    if update.members or current.empty_boxes:
+        for task in job.tasks:
+            if update.get_member_weight(task):
+                current.empty_boxes.get(task, set()).discard(box_name)
+            elif box_name not in current.boxes:
+                current.empty_boxes.setdefault(task, set()).add(box_name)
 
 
 def get_member_minimum(state: ClusterState, current: Round, task: str) -> int:
