@@ -10,9 +10,11 @@ import pytest
 from support.etcd import EtcdCluster, run_etcd_cluster, wait_until, write_etcd_wrapper
 
 from lomara.config import CLUSTER_FILE_NAME, NodeSpec
+from lomara.consensus.binary import find_etcd
 from lomara.consensus.client import EtcdError
 from lomara.consensus.endpoints import create_etcd_client, get_client_url
 from lomara.consensus.keys import MEMBERSHIP_LOCK_KEY, PREFIX
+from lomara.consensus.member import LocalMember
 from lomara.consensus.membership import MembershipLock, read_leader_term, read_membership
 from lomara.consensus.messages import put_key
 from lomara.consensus.wal import list_segments
@@ -142,23 +144,21 @@ async def test_running_demoted_member_gets_no_vote_from_an_old_disk(
     """node0's etcd never learns of its removal, and its log is ahead of node1's image."""
     copy_disk(etcd.get_directory("node1"), tmp_path / "image")
     await etcd.commit("node0", b"before")
-    supervisor, member = etcd.local.list_processes("node0")
-    supervisor.suspend()
-    member.suspend()
-    await begin_demotion(etcd, "node0")
-    await wait_for_demotion(etcd, "node0")
+    await kill_and_demote(etcd, "node0")
     await etcd.commit("node1", b"confirmed")
     etcd.kill("node1", "node2")
     roll_back_disk(etcd.get_directory("node1"), tmp_path / "image")
-    member.resume()
     # A slow start of the current member gives the other two time for an election.
-    script = 'sleep 2; exec "$etcd" "$@"'
+    script = 'sleep 3; exec "$etcd" "$@"'
     etcd.set_binary("node2", write_etcd_wrapper(tmp_path / "etcd", script))
-    etcd.start("node1", "node2")
-    await etcd.wait_for_voters("node1")
-    assert await etcd.read("node1") == [b"before", b"confirmed"]
-    supervisor.resume()
-    await etcd.wait_for_voters(*etcd.names)
+    stale_member = LocalMember(etcd.get_config("node0"), find_etcd())
+    stale_member.start_from_disk()  # As if it had run behind a partition, without its supervisor.
+    try:
+        etcd.start("node1", "node2")
+        await etcd.wait_for_voters("node1")
+        assert await etcd.read("node1") == [b"before", b"confirmed"]
+    finally:
+        await stale_member.stop()
 
 
 async def test_ended_demotion_on_an_old_disk_starts_nothing_beside_a_rejoin(
