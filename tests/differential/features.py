@@ -16,6 +16,7 @@ from lomara.client import Client
 from lomara.deployment.local import LocalCluster
 
 MEMBER_NAMES = ("first", "second")
+FROZEN_NAMES = ["bias", "norm.running_mean", "head.count"]
 FAMILY_KEYS = {"merge_family": "family", "merge_size": 2, "head_tensors": ["head.*"]}
 
 
@@ -150,6 +151,12 @@ FACTORS = {
         "no_fault": Feature(lambda _: True),  # A loaded machine may still cause an election.
         "failover": Feature(
             lambda record: count_leaders(record) > 1, upload_events={3: kill_leader}
+        ),
+    },
+    "frozen_tensors": {
+        "trainable": Feature(require_effect("frozen_tensors", FROZEN_NAMES)),
+        "frozen": Feature(
+            require_effect("frozen_tensors", []), keys={"frozen_tensors": FROZEN_NAMES}
         ),
     },
     "sample_limit": {

@@ -57,7 +57,7 @@ class Case:
             "best_metric": "loss",
             "scalars": ["prevalence"],
             "optimizer": {"buffer_tensors": ["codebook"], **self.optimizer},
-            "config": {"seed": self.seed},
+            "config": {"seed": self.seed, "frozen_names": self.keys.get("frozen_tensors", [])},
             **self.keys,
         }
         return {"target_updates": spec["min_updates"]} | spec

@@ -26,6 +26,7 @@ def train(model: Model, context: TaskContext) -> TrainResult:
         time.sleep(0.01)
     key = (context.config["seed"], context.task, box)
     trained = {name: train_tensor(*key, version, name, base) for name, base in model.items()}
+    trained |= {name: model[name] for name in context.config["frozen_names"]}
     return TrainResult(trained, get_sample_count(*key), compute_scalars(*key, "train", model))
 
 

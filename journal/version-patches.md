@@ -1,0 +1,75 @@
+# Versions are published as patches
+
+## Problem
+
+Once updates have a fraction of a bit a parameter, the download is over 99% of a lease's bytes. A lossless difference of two float32
+versions took 10.9 bits in the prototype, so the versions themselves must be rounded.
+
+## Decision
+
+The server publishes `previous + levels * step`, and keeps what that drops in the optimizer state. That blob already survives
+failovers, splits, backups and restores, and a recovery already resets it, so the residual needed no rule of its own.
+
+- **A job owns its chain,** not its versions. Boxes of a merged job download the composed model, which is no member's version.
+  A patch only saves bytes, so an unreadable one is dropped at once: it stalls nothing and leaves no backup incomplete.
+- **The leader does not know what a box holds.** Each grant lists the chain, and the box chooses. Tracking it would add boxes times jobs entries to the
+  replicated state. The scheduler keeps an estimate, which it trusts only after a cache hit: a plan for a patch on a box that
+  needs the whole model ends in an expired lease.
+- **One pass for a chain.** Each block of 262,144 values goes through all patches in the CPU cache, and is hashed and written once.
+- **A dead zone.** At 8% nonzero levels, nearest rounding of a normal distribution has its threshold at 1.75 deviations and reconstructs at 3.5, though
+  the values beyond the threshold average 2.15. By calculation it removes 22% of the variance, and a threshold of 0.75 steps 37%, at the same size.
+- **A step for each tensor.** One step for all minimizes the squared error, but a tensor of a small scale would then never change. One ratio of step to deviation
+  has the same fault for a tensor whose changes have equal magnitudes, as Adam's do.
+- **Small tensors are exact, within an allowance.** A plain size limit was a wrong first guess: it left every rank-4 LoRA matrix exact.
+
+## The rate follows the chain's length
+
+In simulated `consortium` runs at fleet scale 0.05, with transfers cut 30-fold, a returning box was 1.05 to 2.6 versions behind, by task, with the workload's own rounds. With rounds
+of 60 s it was 2.6 to 8.5 behind. A fixed 1 bit would cost 1/31 to 1/4 of float32 for a lease. So boxes report their patch counts, and the planned rate is 1.7 bits over the mean.
+
+## Error feedback can diverge
+
+The design assumed that a residual only delays a change. It does more: boxes train the rounded model, so each round repeats a part of the residual, and a value
+that waits 25 rounds for a level has collected its correction 25 times. No test with independent deltas shows this.
+
+Here each round moves 20,000 values a fraction of the way to a noisy optimum, without staleness. The error starts at 1, and is given after 80 rounds:
+
+| Fraction | Exact | 1.7 bits | 0.85 | 0.5 | 0.25 |
+| --- | --- | --- | --- | --- | --- |
+| 0.02 | 0.2 | 0.2 | 0.2 | 0.19 | 0.19 |
+| 0.1 | 0.012 | 0.012 | 0.012 | 0.016 | **1.5** |
+| 0.3 | 0.021 | 0.021 | 0.026 | **11** | **24** |
+| 1 | 0.05 | 0.054 | **44** | **51** | **82** |
+
+| Option | Result |
+| --- | --- |
+| Decay the residual | On paper: it is stable only if half is dropped in each round, which slows every task and makes no version exact. |
+| Never let a step grow | On paper: the error is bounded, but stays at the size of the first change. |
+| Always 1.7 bits | Stable, but a box that is 4 versions behind downloads 1/5 of the model, also when the changes are noise. |
+| **Regress the round's change on the residual, and take `2.5 * slope ** 0.55` bits, up to 1.8** | Chosen. With a planned 0.25 bit, the four rows end at most 1.3 times as far away as exact versions, after 160 rounds. |
+
+With an exponent of 0.7, a fraction of 1 at a staleness of 1 ended at 0.29 against 0.062 for exact versions; with 0.55, at 0.077. The worst case left is a
+fraction of 1 at a constant staleness of 2, where FedAvg itself is near its limit: 0.53 against 0.12.
+
+The slope cannot tell that feedback from a steady drift, so real training mostly gets the highest rate. That is not wasted, since a drift's residual is
+progress that the boxes do not see yet. `benchmarks/version_patches.py`, with 50 updates a round; about 0.5 bit of each figure is this small model's exact tensors:
+
+| Planned bits | Slope rule | Held-out loss at round 33 | Accuracy at round 100 | Actual bits |
+| --- | --- | --- | --- | --- |
+| Exact | | 0.708 | 92.9% | 32 |
+| 0.57 | Off | 0.753 | 92.8% | 0.90 |
+| 0.25 | Off | 0.830 | 92.8% | 0.75 |
+| 0.25 | On | 0.715 | 92.9% | 2.33 |
+
+So 1/16 of float32 for a lease holds if boxes are one version behind, or if the changes are mostly noise, as the simulated fleet's are. Otherwise a lease costs up to 1/17 for each version that its box is behind.
+Telling the two apart needs a regression on the last patches at their staleness, which was not built.
+
+## CPU time
+
+For 50M float32 parameters with independent changes, in four consecutive rounds. An aggregation without rounding took 0.03 to 0.3 s.
+
+| Planned bits | Actual | Aggregation on two threads, s | One patch, s | A chain of three, s |
+| --- | --- | --- | --- | --- |
+| 0.25 | 0.253 | 0.30 to 0.76 | 0.07 | 0.18 |
+| 0.57 | 0.577 | 0.48 to 0.90 | 0.09 | 0.25 |
+| 1.7 | 1.74 | 0.41 to 0.93 | 0.20 | 0.54 |
