@@ -74,12 +74,15 @@ class IngestContext(ABC):
 
     async def load_layout(self, ticket: Ticket) -> Layout:
         if (layout := self.layouts.get(ticket.model.id)) is None:
-            model = self.memory_cache.get(ticket.model.id) or await self.load_model(ticket)
-            layout = await self.compute_threads.run(parse_layout, model)
-            self.layouts[ticket.model.id] = layout
+            layout = self.layouts[ticket.model.id] = await self._read_layout(ticket)
             if len(self.layouts) > _LAYOUT_COUNT:
                 self.layouts.popitem(last=False)
         return layout
+
+    async def _read_layout(self, ticket: Ticket) -> Layout:
+        """On a gateway, this also keeps the cached version current."""
+        model = self.memory_cache.get(ticket.model.id) or await self.load_model(ticket)
+        return await self.compute_threads.run(parse_layout, model)
 
     def check_running(self) -> None:
         if self.is_stopping:
@@ -123,3 +126,10 @@ class WorkerContext(IngestContext):
 
     async def load_blob(self, ticket: Ticket, blob: Blob) -> memoryview:
         return await self.blobs.load(blob, ticket.job, is_shared=True)
+
+    async def _read_layout(self, ticket: Ticket) -> Layout:
+        """A patch keeps the header, so a worker that serves only patches needs no new model."""
+        for patch in reversed(ticket.patches or ()):
+            if layout := self.layouts.get(patch.base_id):
+                return layout
+        return await super()._read_layout(ticket)
