@@ -60,6 +60,14 @@ def test_leaders_and_sites_are_spread(client):
     assert status.advice == []
 
 
+def test_submission_is_judged_by_the_boxes_of_every_cell(client):
+    assert submit_task(client, "feasible") == []
+    (warning,) = submit_task(client, "infeasible", min_updates=4, target_updates=4)
+
+    assert "needs min_updates=4 boxes, but only 3 can run the task" in warning
+    assert client.update_task("infeasible", {"min_updates": 3}).warnings == []
+
+
 def test_counts_of_a_task_cover_every_cell(client):
     submit_task(client, "counted", max_versions=3)
     wait_until(lambda: client.get_task("counted").status == "finished")

@@ -37,8 +37,8 @@ async def test_follower_leaves_takeovers_and_snapshots_to_an_earlier_release(
     log = mock.AsyncMock()
     log.load.return_value, log.acquire.return_value = (None, 0), False
     log.read.side_effect = lambda index: LogTail(1, "other", 1, [batch][index:])
-    config = SimpleNamespace(name="own")
-    config.cluster = SimpleNamespace(time_scale=1.0, coordinators=[config])
+    config = SimpleNamespace(name="own", cell=0)
+    config.cluster = SimpleNamespace(time_scale=1.0, cell_count=1, coordinators=[config])
 
     task = asyncio.create_task(driver.Driver(config, log).run())
     while log.read.call_count < 5 and not task.done():
@@ -54,8 +54,8 @@ def create_follower(peer_versions):
     log = mock.AsyncMock()
     log.load.return_value, log.acquire.return_value = (None, 0), False
     log.read.side_effect = lambda index: LogTail(1, "other", 1, [batch][index:])
-    config = SimpleNamespace(name="own")
-    config.cluster = SimpleNamespace(time_scale=1.0, coordinators=[config] * 3)
+    config = SimpleNamespace(name="own", cell=0)
+    config.cluster = SimpleNamespace(time_scale=1.0, cell_count=1, coordinators=[config] * 3)
     follower = driver.Driver(config, log)
     versions = {f"node{index}": x for index, x in enumerate([FORMAT_VERSION, *peer_versions])}
     follower.upgrade.probe_format_versions = mock.AsyncMock(return_value=versions)

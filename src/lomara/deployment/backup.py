@@ -167,7 +167,7 @@ def _renew_hold(client: Client, state: ClusterState, blob: StoredBlob) -> None:
 def _format_blob_path(state: ClusterState, blob: StoredBlob) -> str:
     path = routes.DOWNLOAD_BLOB.format_path(blob=blob.id)
     query = f"digest={blob.digest}&size={blob.size}&snapshot_time={int(state.time)}"
-    return f"{path}?{query}&cell={state.cell}"
+    return f"{path}?cell={state.cell}&{query}"
 
 
 def _download_blob(

@@ -8,6 +8,7 @@ from lomara.leadership.feasibility import SNAPSHOT_TOLERANCE
 from lomara.protocol.patches import estimate_download_bytes
 from lomara.protocol.quantization import choose_rate
 from lomara.protocol.tasks import ModelInfo, TaskSpec
+from lomara.scheduling.cluster_fleet import ClusterFleet, take_snapshot
 from lomara.scheduling.requirements import Requirements
 from lomara.scheduling.scheduler import Scheduler
 
@@ -17,14 +18,20 @@ MIN_GAIN = 1.5
 
 
 def advise_encoding(
-    scheduler: Scheduler, spec: TaskSpec, info: ModelInfo, model_bytes: int
+    scheduler: Scheduler,
+    spec: TaskSpec,
+    info: ModelInfo,
+    model_bytes: int,
+    cluster: ClusterFleet | None = None,
 ) -> list[str]:
     """Return advice if transfers take most of a lease on the median box that offers the task."""
     if spec.encoding == "quantized" or spec.max_versions == 0 or info.quantized_size is None:
         return []
     names = (spec.tenant,), (spec.name,)
     job = Requirements(spec, *names, model_bytes, info.update_bytes)
-    fleet = scheduler.fleet.take_snapshot(include_offline=True, tolerance=SNAPSHOT_TOLERANCE)
+    fleet = take_snapshot(
+        scheduler.fleet, cluster, include_offline=True, tolerance=SNAPSHOT_TOLERANCE
+    )
     is_usable = job.find_offering_boxes(fleet) & job.find_large_enough_boxes(fleet)
     if not is_usable.any():
         return []

@@ -9,6 +9,7 @@ from lomara.core.jobs.composition import combine_specs
 from lomara.leadership.availability import OFFLINE, count_unavailable_boxes, describe_causes
 from lomara.protocol.eligibility import get_bundle_key, has_code
 from lomara.protocol.tasks import TaskSpec
+from lomara.scheduling.cluster_fleet import ClusterFleet, take_snapshot
 from lomara.scheduling.requirements import MEGABITS_PER_BYTE, FleetSnapshot, Requirements
 from lomara.scheduling.scheduler import Scheduler
 
@@ -23,35 +24,45 @@ class Obstacle(NamedTuple):
 
 
 def check_feasibility(
-    scheduler: Scheduler, spec: TaskSpec, download_bytes: int, upload_bytes: int
+    scheduler: Scheduler,
+    spec: TaskSpec,
+    download_bytes: int,
+    upload_bytes: int,
+    cluster: ClusterFleet | None = None,
 ) -> list[str]:
     """Return why no known box, online or not, can run the task or reach its minimum."""
     job = Requirements(spec, (spec.tenant,), (spec.name,), download_bytes, upload_bytes)
-    obstacle = _find_lasting_obstacle(scheduler, job)
+    obstacle = _find_lasting_obstacle(scheduler, job, cluster)
     return [obstacle.description] if obstacle else []
 
 
 def find_merged_obstacle(
-    scheduler: Scheduler, specs: Sequence[TaskSpec], download_bytes: int, upload_bytes: int
+    scheduler: Scheduler,
+    specs: Sequence[TaskSpec],
+    download_bytes: int,
+    upload_bytes: int,
+    cluster: ClusterFleet | None = None,
 ) -> Obstacle | None:
     """Like check_feasibility, for the job that merges specs[0] with the other specs."""
     if len(specs) == 1:
         return None
     tenants, names = tuple(x.tenant for x in specs), tuple(x.name for x in specs)
     job = Requirements(combine_specs(specs), tenants, names, download_bytes, upload_bytes)
-    if (obstacle := _find_lasting_obstacle(scheduler, job)) is None:
+    if (obstacle := _find_lasting_obstacle(scheduler, job, cluster)) is None:
         return None
     subject = f"merged with {', '.join(names[1:])}, it has the strictest keys of them all"
     return Obstacle(obstacle.setting, f"{subject}: {obstacle.description}")
 
 
-def _find_lasting_obstacle(scheduler: Scheduler, job: Requirements) -> Obstacle | None:
+def _find_lasting_obstacle(
+    scheduler: Scheduler, job: Requirements, cluster: ClusterFleet | None
+) -> Obstacle | None:
     fleet = scheduler.fleet
-    recent = fleet.take_snapshot(include_offline=True, tolerance=SNAPSHOT_TOLERANCE)
+    recent = take_snapshot(fleet, cluster, include_offline=True, tolerance=SNAPSHOT_TOLERANCE)
     if _find_unmet_requirement(job, recent) is None:
         return None
     # A single new box can remove an obstacle, so only a current snapshot may report one.
-    current = fleet.take_snapshot(include_offline=True)
+    current = take_snapshot(fleet, cluster, include_offline=True, tolerance=0.0)
     return find_obstacle(scheduler, job, current, includes_offline=True)
 
 

@@ -11,6 +11,7 @@ from lomara.leadership.feasibility import SNAPSHOT_TOLERANCE, Obstacle, find_obs
 from lomara.protocol.api import Outlook, ShareStatus
 from lomara.protocol.tasks import TaskSpec
 from lomara.scheduling import policy
+from lomara.scheduling.cluster_fleet import ClusterFleet, take_snapshot
 from lomara.scheduling.drf import Claim
 from lomara.scheduling.jobs import JobState
 from lomara.scheduling.planner import estimate_entitlements
@@ -28,11 +29,17 @@ MAX_CONFLICT_COUNT = 5
 
 
 def forecast_outlook(
-    scheduler: Scheduler, spec: TaskSpec, download_bytes: int, upload_bytes: int
+    scheduler: Scheduler,
+    spec: TaskSpec,
+    download_bytes: int,
+    upload_bytes: int,
+    cluster: ClusterFleet | None = None,
 ) -> Outlook | None:
     """Return what a task can expect once it is submitted, or None if no box is online."""
     requirements = Requirements(spec, (spec.tenant,), (spec.name,), download_bytes, upload_bytes)
-    supply_table = SupplyTable(scheduler.fleet.take_snapshot(tolerance=SNAPSHOT_TOLERANCE))
+    supply_table = SupplyTable(
+        take_snapshot(scheduler.fleet, cluster, include_offline=False, tolerance=SNAPSHOT_TOLERANCE)
+    )
     if not (slot_count := float(supply_table.fleet.slot_counts.sum())):
         return None
     supply_table.add_job(requirements)
@@ -42,6 +49,8 @@ def forecast_outlook(
     ]
     specs = [*(task.spec for task in tasks), spec]
     jobs = [scheduler.jobs[task.job] for task in tasks]
+    if cluster is not None:
+        jobs = [cluster.planner.find_job(job.job.name) or job for job in jobs]
     # A task that is not planned yet is taken to be able to use any slot.
     maximums = [job.supply.slot_count if job.index >= 0 else slot_count for job in jobs]
     for index, job in enumerate(jobs):

@@ -168,6 +168,10 @@ class ClusterPlanner:
         has_changes, self.planner.has_changes = self.planner.has_changes, False
         return has_changes
 
+    def find_job(self, name: str) -> JobState | None:
+        """Return the copy that has the job's supply in all cells."""
+        return self._jobs.get(name) if self.planner.has_entitlements else None
+
     def list_planned_jobs(self) -> list[str]:
         if not self.planner.has_entitlements:
             return []

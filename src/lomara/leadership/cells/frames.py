@@ -9,6 +9,7 @@ from msgspec import Struct
 from lomara.core.cells.state import RoundCount
 from lomara.core.updates.norm_sample import BoxNorm
 from lomara.protocol.values import Record
+from lomara.scheduling.cluster_fleet import KnownBoxes
 from lomara.scheduling.division import FleetSample
 
 
@@ -44,6 +45,7 @@ class CellReports(Struct, omit_defaults=True):
     jobs: dict[str, JobReport] = {}
     norms: dict[str, NormReport] = {}
     fleet: FleetSample | None = None
+    known_boxes: KnownBoxes | None = None
 
 
 class CellFrame(Struct, omit_defaults=True):

@@ -13,6 +13,7 @@ from lomara.leadership.cells.report_writer import ReportWriter
 from lomara.leadership.cells.root import RootPlanner
 from lomara.leadership.scheduler_guard import SchedulerGuard
 from lomara.protocol.errors import LomaraError
+from lomara.scheduling.cluster_fleet import ClusterFleet
 
 # A frame takes further messages until it has this many bytes of them.
 MAX_MESSAGE_BYTES = 10**6
@@ -44,6 +45,11 @@ class CellLinks:
         self.root = RootPlanner(state)
         self._writer = ReportWriter(state)
         self._complete_jobs: set[str] = set()
+
+    @property
+    def cluster_fleet(self) -> ClusterFleet | None:
+        """None if the root owns every site."""
+        return self.root.cluster_fleet if self._state.active_cells else None
 
     def connect(self, peer: int) -> None:
         """Start a link, which replaces any earlier one."""

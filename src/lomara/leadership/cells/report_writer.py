@@ -6,6 +6,7 @@ from lomara.core.state import ClusterState
 from lomara.leadership.cells.frames import CellReports, JobReport, NormReport
 from lomara.leadership.cells.reports import JobReporter, create_job_report, create_norm_report
 from lomara.protocol.cells import ROOT_CELL
+from lomara.scheduling.cluster_fleet import REPORT_SECONDS_PER_BOX, KnownBoxes, sample_known_boxes
 from lomara.scheduling.division import sample_fleet
 from lomara.scheduling.requirements import FleetSnapshot
 from lomara.scheduling.scheduler import Scheduler
@@ -22,6 +23,8 @@ class ReportWriter:
         self._jobs: dict[str, JobReport] = {}
         self._norms: dict[str, NormReport] = {}
         self._fleet: FleetSnapshot | None = None
+        self._box_change_count = -1  # Of the fleet, at the last report of its known boxes.
+        self._next_box_report_time = 0.0
 
     def create_reports(
         self, scheduler: Scheduler | None, complete_jobs: set[str]
@@ -40,11 +43,23 @@ class ReportWriter:
             usable_slot_count=scheduler.planner.count_usable_slots() if scheduler else 0.0,
             jobs=self._select_changes(self._jobs, jobs),
             norms=self._select_changes(self._norms, norms),
+            known_boxes=self._sample_changed_boxes(scheduler),
         )
         # The planner takes a new snapshot whenever the fleet has changed enough to solve again.
         if scheduler and (fleet := scheduler.planner.supply_table.fleet) is not self._fleet:
             self._fleet, reports.fleet = fleet, sample_fleet(fleet)
         return reports
+
+    def _sample_changed_boxes(self, scheduler: Scheduler | None) -> KnownBoxes | None:
+        """A small cell reports a box at once, and a large one less often."""
+        state = self._state
+        if scheduler is None or scheduler.fleet.change_count == self._box_change_count:
+            return None
+        if state.time < self._next_box_report_time:
+            return None
+        self._box_change_count = scheduler.fleet.change_count
+        self._next_box_report_time = state.get_time_after(REPORT_SECONDS_PER_BOX * len(state.boxes))
+        return sample_known_boxes(scheduler.fleet)
 
     def _select_changes(
         self, sent: dict[str, Report], current: dict[str, Report]

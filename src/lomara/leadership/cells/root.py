@@ -14,6 +14,7 @@ from lomara.leadership.cells.frames import CellReports, JobReport, NormReport
 from lomara.leadership.cells.quotas import QuotaPlanner
 from lomara.leadership.cells.reports import JobReporter, create_job_report, create_norm_report
 from lomara.protocol.cells import ROOT_CELL
+from lomara.scheduling.cluster_fleet import ClusterFleet
 from lomara.scheduling.division import ClusterPlanner
 from lomara.scheduling.scheduler import Scheduler
 
@@ -75,6 +76,7 @@ class RootPlanner:
         self._reporter = JobReporter(state)
         self._views = {ROOT_CELL: _CellView()}
         self.cluster_planner = ClusterPlanner(state)
+        self.cluster_fleet = ClusterFleet(self.cluster_planner)
         self._quotas = QuotaPlanner(state, self.cluster_planner)
         self._changed_samples: set[str] = set()  # By job name.
         self._has_scanned = False  # Since the last plan of the quotas.
@@ -105,6 +107,8 @@ class RootPlanner:
         self._changed_samples.update(reports.norms)
         view.usable_slot_count = reports.usable_slot_count
         view.applied_sequence = reports.applied_sequence
+        if reports.known_boxes:
+            self.cluster_fleet.set_boxes(cell, reports.known_boxes)
         if reports.fleet:
             self.cluster_planner.set_sample(cell, reports.fleet)
         return is_urgent

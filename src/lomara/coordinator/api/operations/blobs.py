@@ -146,7 +146,9 @@ def _find_family_obstacle(call: Call, command: SubmitTask) -> Obstacle | None:
     specs = [spec, *(state.tasks[name].spec for name in job.tasks)]
     infos = [info, *(state.tasks[name].info for name in job.tasks)]
     sizes = estimate_job_sizes(spec, infos, command.model.size)
-    return find_merged_obstacle(call.controller.scheduler, specs, *sizes)
+    return find_merged_obstacle(
+        call.controller.scheduler, specs, *sizes, call.controller.cells.cluster_fleet
+    )
 
 
 def submit_task(call: Call) -> Change:
@@ -155,18 +157,18 @@ def submit_task(call: Call) -> Change:
     spec, model = command.spec, command.model
     call.check_tenant(spec.tenant)
     check_submission_limits(call.state, spec, command.info)
-    scheduler = call.controller.scheduler
+    scheduler, cluster = call.controller.scheduler, call.controller.cells.cluster_fleet
     sizes = estimate_job_sizes(spec, [command.info], model.size)
-    warnings = check_feasibility(scheduler, spec, *sizes)
+    warnings = check_feasibility(scheduler, spec, *sizes, cluster)
     if obstacle := None if warnings else _find_family_obstacle(call, command):
         warnings.append(obstacle.description)
     warnings += describe_misplaced_keys(spec.config)
     warnings += command.info.warnings
-    warnings += advise_encoding(scheduler, spec, command.info, model.size)
+    warnings += advise_encoding(scheduler, spec, command.info, model.size, cluster)
     budget = command.info.privacy
     if budget and budget.last_version < (spec.max_versions or 0):
         warnings.append(f"the privacy budget ends the task at version {budget.last_version}")
-    outlook = forecast_outlook(scheduler, spec, *sizes)
+    outlook = forecast_outlook(scheduler, spec, *sizes, cluster)
     if outlook and obstacle:
         outlook = api.Outlook(0.0, 0.0, 0.0, obstacle.setting, [])
     # A repetition may list the tensors in another undeclared order, which changes its digest.

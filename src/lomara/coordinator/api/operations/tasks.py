@@ -207,12 +207,12 @@ def update_task(call: Call) -> Change:
     plan = plan_change(call.state, task, request.changes, request.from_version)
     others = [call.get_task(member).spec.name for member in plan.patches if member != name]
     check_change_limits(call.state, task, plan)
-    scheduler = call.controller.scheduler
+    scheduler, cluster = call.controller.scheduler, call.controller.cells.cluster_fleet
     sizes = job.download_bytes, estimate_upload_bytes(job, plan.spec)
-    warnings = check_feasibility(scheduler, plan.spec, *sizes)
+    warnings = check_feasibility(scheduler, plan.spec, *sizes, cluster)
     partners = (call.state.tasks[member] for member in job.tasks if member != name)
     specs = [plan.spec, *(_find_previous_spec(call, x, plan.from_version) for x in partners)]
-    obstacle = find_merged_obstacle(scheduler, specs, *sizes)
+    obstacle = find_merged_obstacle(scheduler, specs, *sizes, cluster)
     if obstacle and not warnings:
         warnings.append(obstacle.description)
     warnings += describe_misplaced_keys(
