@@ -17,6 +17,7 @@ from lomara.aggregation import (
     accumulate_terms_in_steps,
     get_sum_layout,
 )
+from lomara.aggregation.quantized import StreamCheck
 from lomara.aggregation.validation import validate_quantized_update
 from lomara.protocol.limits import MAX_UPDATE_NORM
 from lomara.protocol.quantization import create_quantization
@@ -55,10 +56,11 @@ def measure_milliseconds(function: Callable[[], object]) -> float:
     return 1000 * (time.process_time() - start_time)
 
 
-def check_update(update: Buffer, digest: str, layout: Layout, bits: float | None) -> None:
-    if bits is not None:
-        quantization = create_quantization(measure_quantized_size(layout, ()), bits)
-        validate_quantized_update(update, layout, quantization, 1, expected_digest=digest)
+def check_update(update: Buffer, digest: str, layout: Layout, check: StreamCheck | None) -> None:
+    if check is not None:
+        validate_quantized_update(
+            update, layout, check.quantization, 1, expected_digest=digest, checks_chunks=False
+        )
         return
     scanner = UpdateScanner(layout, "native")
     for start in range(0, len(update), PART_BYTES):
@@ -70,26 +72,32 @@ def measure_encoding(model: Buffer, delta: Array, bits: float | None) -> str:
     """`bits` is None for `native`."""
     layout, trained, start_time = parse_layout(model), {"weight": delta}, time.process_time()
     update: Buffer = b""
+    check = None
     if bits is None:
         update = encode_update(model, trained).data
     else:
         update = create_update_quantizer(model, trained).encode(bits)
+        check = StreamCheck(
+            "box:1", create_quantization(measure_quantized_size(layout, ()), bits), 1
+        )
     encode_seconds, digest = time.process_time() - start_time, compute_digest(update)
     total = np.ones(get_sum_layout(layout).size, np.uint8).data
     # Separate copies, so that the terms of a sum do not share the CPU cache.
-    terms = [Term(np.array(memoryview(update)).data, 1 / SUM_SIZE) for _ in range(SUM_SIZE)]
+    terms = [
+        Term(np.array(memoryview(update)).data, 1 / SUM_SIZE, check=check) for _ in range(SUM_SIZE)
+    ]
 
     def add_terms(terms: list[Term], add: bool) -> None:
         deque(accumulate_terms_in_steps(total, layout, terms, add=add), maxlen=0)
 
-    check_ms = measure_milliseconds(lambda: check_update(update, digest, layout, bits))
+    check_ms = measure_milliseconds(lambda: check_update(update, digest, layout, check))
     sum_ms = measure_milliseconds(lambda: add_terms(terms, add=False)) / SUM_SIZE
     mean, energy = view_tensors(total)["weight"], np.square(delta).sum(dtype=float)
     assert abs((mean * delta).sum(dtype=float) / energy - 1) < 0.02
     variance = np.square(mean - delta).sum(dtype=float) / energy
     add_ms = measure_milliseconds(lambda: add_terms(terms[:1], add=True))
     return (
-        f"{len(update) / 1e6:8.2f} {variance:8.3f} {encode_seconds:8.2f} {check_ms:8.1f} "
+        f"{len(update) / 1e6:8.2f} {variance:8.3f} {encode_seconds:8.2f} "
         f"{check_ms + add_ms:8.1f} {check_ms + sum_ms:8.1f}"
     )
 
@@ -101,7 +109,7 @@ def main() -> None:
     parser.add_argument("--deltas", nargs="+", default=["even", "normal", "uneven", "embedding"])
     parser.add_argument("--repeats", type=int, default=3)
     options = parser.parse_args()
-    columns = ("MB", "variance", "encode s", "check ms", "alone ms", "in 16 ms")
+    columns = ("MB", "variance", "encode s", "alone ms", "in 16 ms")
     print(f"{'delta':10} {'bits':>6}", *(f"{name:>8}" for name in columns))
     for kind in options.deltas:
         delta = create_delta(kind, options.parameters, np.random.default_rng())

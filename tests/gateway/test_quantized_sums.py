@@ -163,3 +163,28 @@ async def test_worker_rejects_a_bad_stream(client, create_box, name, damage, mes
 
     await asyncio.to_thread(wait_until, lambda: message in client.get_task(name).last_rejection)
     assert client.get_task(name).acknowledged_count == 0
+
+
+@pytest.mark.parametrize("has_gateway", [False, True])
+async def test_bad_streams_cost_the_rest_of_their_sum_nothing(
+    client, start_gateway, create_box, has_gateway
+):
+    site = f"mixed-{has_gateway}".lower()
+    if has_gateway:
+        start_gateway(site)
+    submit_task(client, site, MODEL, **KEYS | {"min_updates": 1, "target_updates": 1})
+    boxes = [await create_box(site, index) for index in range(3)]
+    for box in boxes:
+        await box.connect(None if has_gateway else min(box.connector.control_addresses))
+    for box in boxes:
+        await box.start_lease()
+    streams = [encode_delta(box, create_delta(seed)) for seed, box in enumerate(boxes)]
+    bodies = [streams[0][:-1], understate_norm(streams[1]), streams[2]]
+
+    await asyncio.gather(*(box.upload_body(body) for box, body in zip(boxes, bodies, strict=True)))
+
+    tensors = await pull_first_version(client, site)
+    np.testing.assert_allclose(tensors["weight"], decode_stream(streams[2], MODEL)["weight"], 1e-6)
+    await asyncio.to_thread(
+        wait_until, lambda: client.get_task(site).error_counts.get("invalid") == 2
+    )

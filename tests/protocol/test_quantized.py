@@ -165,6 +165,17 @@ def test_documented_format_decodes_every_dtype(bits):
             np.testing.assert_allclose(deltas[name], expected, rtol=0, atol=4e-3)
 
 
+def test_small_tensor_is_rounded_more_finely_than_a_large_one():
+    generator = np.random.default_rng(5)
+    delta = {"large": generator.standard_normal(200_000), "small": generator.standard_normal(3000)}
+    model = {name: np.zeros(values.size, np.float32) for name, values in delta.items()}
+
+    stream = create_update_quantizer(serialize_tensors(model), delta).encode(0.25)
+
+    errors = {x: np.var(values - delta[x]) for x, values in decode_stream(stream, model).items()}
+    assert errors["small"] < errors["large"] / 2.5
+
+
 def test_unchanged_model_takes_only_headers():
     quantizer, layout = create_quantizer(np.zeros(3 * CHUNK_SIZE, np.float32))
 
@@ -254,4 +265,4 @@ def test_default_rate_follows_the_round_size(update_count, expected_rate):
 
 
 def test_round_with_a_dominant_update_counts_as_small():
-    assert count_effective_updates([1e6] + [1.0] * 99) == pytest.approx(4, rel=0.01)
+    assert count_effective_updates([1e6] + [1.0] * 99) == pytest.approx(8, rel=0.01)

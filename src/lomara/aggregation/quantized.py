@@ -2,7 +2,9 @@
 
 import heapq
 import math
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from itertools import repeat
+from typing import NamedTuple
 
 import numpy as np
 
@@ -20,14 +22,34 @@ from lomara.protocol.tensors.quantized import (
 
 _GROUP_SIZE = 16  # Of the streams that are added together. Each has one decoded chunk in memory.
 
-# A stream, its factor, and by task the factors that replace it in a head.
-WeightedStream = tuple[Buffer, float, Mapping[str, float]]
+
+class StreamCheck(NamedTuple):
+    """What decides whether a stream is a valid update."""
+
+    lease: str
+    quantization: Quantization
+    sample_count: int
 
 
-def validate_stream(
+class WeightedStream(NamedTuple):
+    data: Buffer
+    factor: float
+    head_factors: Mapping[str, float]  # By task, in place of `factor` in its head.
+    check: StreamCheck | None
+
+
+class InvalidStreamsError(Exception):
+    """These streams failed their checks, so the sum that they were added to is undefined."""
+
+    def __init__(self, errors: dict[str, LomaraError]) -> None:
+        super().__init__("; ".join(f"{lease}: {error.message}" for lease, error in errors.items()))
+        self.errors = errors  # By StreamCheck.lease.
+
+
+def read_checked_chunks(
     stream: Buffer, model_layout: Layout, quantization: Quantization, sample_count: int
-) -> float:
-    """Check an update, and return the norm that it declares. Raises LomaraError."""
+) -> Iterator[Chunk]:
+    """Yield each chunk of an update once it has passed every check. Raises LomaraError."""
     declared_norm, square_sum = read_declared_norm(stream), 0.0
     noise_factor = quantization.compute_noise_factor(sample_count)
     for chunk in read_chunks(stream, model_layout, quantization.max_bytes):
@@ -35,15 +57,15 @@ def validate_stream(
         if chunk.segment.is_integer:
             _check_integer_chunk(chunk)
         elif not math.isfinite(square_sum):
-            name = find_largest_tensor(stream, model_layout)
+            name = _find_largest_value(chunk, model_layout)
             raise LomaraError("invalid", f"tensor {name!r} of the update has NaN or infinity")
-    if not math.sqrt(square_sum) <= noise_factor * declared_norm:
-        raise LomaraError(
-            "invalid",
-            f"the update decodes to the norm {math.sqrt(square_sum):.6g}; its rate allows "
-            f"{noise_factor:.3g} times the norm {declared_norm:.6g} that it declares",
-        )
-    return declared_norm
+        elif math.sqrt(square_sum) > noise_factor * declared_norm:
+            raise LomaraError(
+                "invalid",
+                f"the update decodes to more than {noise_factor:.3g} times the norm "
+                f"{declared_norm:.6g} that it declares, which is the limit at its rate",
+            )
+        yield chunk
 
 
 def _check_integer_chunk(chunk: Chunk) -> None:
@@ -58,18 +80,16 @@ def _check_integer_chunk(chunk: Chunk) -> None:
         )
 
 
-def find_largest_tensor(stream: Buffer, model_layout: Layout) -> str:
-    """Return the tensor with the largest value of the first chunk with the largest norm."""
-    largest, max_square_sum = None, -1.0
-    for chunk in read_chunks(stream, model_layout):
-        if not (square_sum := chunk.sum_squares()) <= max_square_sum:
-            largest, max_square_sum = chunk, square_sum
-            if not math.isfinite(square_sum):
-                break
-    assert largest is not None
+def _find_largest_value(chunk: Chunk, model_layout: Layout) -> str:
+    """Return the name of its tensor."""
     with np.errstate(all="ignore"):
-        largest.add_to(values := np.zeros(largest.length), 1.0)
-    return find_tensor_name(model_layout, largest, int(np.abs(values).argmax()))
+        chunk.add_to(values := np.zeros(chunk.length), 1.0)
+    return find_tensor_name(model_layout, chunk, int(np.abs(values).argmax()))
+
+
+def find_largest_tensor(chunks: Iterable[Chunk], model_layout: Layout) -> str:
+    """Return the tensor with the largest value of the chunk with the largest norm."""
+    return _find_largest_value(max(chunks, key=Chunk.sum_squares), model_layout)
 
 
 def add_streams(
@@ -78,17 +98,29 @@ def add_streams(
     """Add the streams to the sum in `output`, and yield after each chunk.
 
     They advance together, so each part of the sum passes through the CPU cache once for all.
+    Decoding costs more than adding, so a stream's check is a part of the same pass. Raises
+    InvalidStreamsError at the end, with every stream that failed it.
     """
-    start = len(get_sum_layout(model_layout).header)
+    start, errors = len(get_sum_layout(model_layout).header), dict[str, LomaraError]()
 
-    def list_chunks(stream: WeightedStream) -> Iterator[tuple[Chunk, float]]:
-        data, factor, head_factors = stream
-        for chunk in read_chunks(data, model_layout):
-            yield chunk, head_factors.get(chunk.segment.task, factor)
+    def list_chunks(stream: WeightedStream) -> Iterator[tuple[Chunk, WeightedStream]]:
+        if (check := stream.check) is None:
+            yield from zip(read_chunks(stream.data, model_layout), repeat(stream))
+            return
+        chunks = read_checked_chunks(
+            stream.data, model_layout, check.quantization, check.sample_count
+        )
+        try:
+            yield from zip(chunks, repeat(stream))
+        except LomaraError as error:
+            errors[check.lease] = error
 
     for index in range(0, len(streams), _GROUP_SIZE):
         group = map(list_chunks, streams[index : index + _GROUP_SIZE])
-        for chunk, factor in heapq.merge(*group, key=lambda item: item[0].sum_offset):
+        for chunk, stream in heapq.merge(*group, key=lambda item: item[0].sum_offset):
             dtype, offset = chunk.segment.sum_dtype, start + chunk.sum_offset
+            factor = stream.head_factors.get(chunk.segment.task, stream.factor)
             chunk.add_to(np.frombuffer(output, dtype, chunk.length, offset), factor)
             yield
+    if errors:
+        raise InvalidStreamsError(errors)

@@ -16,10 +16,17 @@ from lomara.aggregation.blocks import (
     map_ranges,
     plan_blocks,
 )
-from lomara.aggregation.quantized import add_streams
+from lomara.aggregation.quantized import StreamCheck, WeightedStream, add_streams
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.tasks import Member
-from lomara.protocol.tensors import Array, Buffer, Layout, create_hasher, parse_layout
+from lomara.protocol.tensors import (
+    Array,
+    Buffer,
+    Layout,
+    compute_digest,
+    create_hasher,
+    parse_layout,
+)
 from lomara.protocol.tensors.layout import write_header
 from lomara.protocol.tensors.quantized import is_quantized
 
@@ -31,6 +38,7 @@ class Term(NamedTuple):
     factor: float
     members: Sequence[Member] = ()  # Whose tensor names data uses. Empty: those of the output.
     head_factors: Mapping[str, float] | None = None  # By task, in place of `factor` in its head.
+    check: StreamCheck | None = None  # For a `quantized` update whose chunks are not yet validated.
 
 
 def accumulate_terms(
@@ -80,7 +88,11 @@ def _clear_sum(output: Buffer, model_layout: Layout) -> Iterator[None]:
 def _add_quantized_terms(
     output: Buffer, model_layout: Layout, terms: Sequence[Term]
 ) -> Iterator[None]:
-    streams = [(x.data, x.factor, x.head_factors or {}) for x in terms if is_quantized(x.data)]
+    streams = [
+        WeightedStream(term.data, term.factor, term.head_factors or {}, term.check)
+        for term in terms
+        if is_quantized(term.data)
+    ]
     return add_streams(output, model_layout, streams)
 
 
@@ -92,16 +104,20 @@ def accumulate_checked_term(
     Raises LomaraError if the term is damaged, which leaves output undefined.
     """
     hasher, hashed_size, data = create_hasher(), 0, memoryview(term.data)
+    if is_quantized(data):  # Its damage must not pass for a fault of its sender.
+        _check_term_digest(compute_digest(data), expected_digest)
     for block in accumulate_terms_in_steps(output, model_layout, [term], add=add):
         if block is not None:
             hasher.update(data[hashed_size : block.source_end])
             hashed_size = block.source_end
         yield block
     hasher.update(data[hashed_size:])
-    if hasher.hexdigest() != expected_digest:
-        raise LomaraError(
-            "corrupt", f"a term has digest {hasher.hexdigest()}, not {expected_digest}"
-        )
+    _check_term_digest(hasher.hexdigest(), expected_digest)
+
+
+def _check_term_digest(digest: str, expected_digest: str) -> None:
+    if digest != expected_digest:
+        raise LomaraError("corrupt", f"a term has digest {digest}, not {expected_digest}")
 
 
 def _plan_passes(

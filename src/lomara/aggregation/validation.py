@@ -7,7 +7,7 @@ from typing import NamedTuple
 import numpy as np
 
 from lomara.aggregation.blocks import Block, decode_block, get_scratch, plan_blocks
-from lomara.aggregation.quantized import find_largest_tensor, validate_stream
+from lomara.aggregation.quantized import find_largest_tensor, read_checked_chunks
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.limits import MAX_UPDATE_NORM, describe_excess
 from lomara.protocol.quantization import Quantization
@@ -25,6 +25,7 @@ from lomara.protocol.tensors import (
 from lomara.protocol.tensors.dtypes import MAX_INTEGER_DELTA, is_integer
 from lomara.protocol.tensors.layout import format_names, get_header_size, view_components
 from lomara.protocol.tensors.norms import sum_block_squares, sum_squares
+from lomara.protocol.tensors.quantized import read_declared_norm
 from lomara.protocol.tensors.updates import SCALES_TENSOR, get_scale_ranges
 
 
@@ -87,13 +88,21 @@ def validate_quantized_update(
     *,
     max_norm: float = MAX_UPDATE_NORM,
     expected_digest: str | None = None,
+    checks_chunks: bool = True,
 ) -> ValidatedUpdate:
-    """Like validate_update. The norm is that before rounding, which the update declares."""
+    """Like validate_update. The norm is that before rounding, which the update declares.
+
+    Without checks_chunks, the update must be added as a Term with a `check`.
+    """
     digest = compute_digest(update)
     _check_digest(digest, expected_digest)
-    norm = validate_stream(update, model_layout, quantization, sample_count)
+    norm = read_declared_norm(update)
+    chunks = read_checked_chunks(update, model_layout, quantization, sample_count)
     if norm > (limit := min(max_norm, MAX_UPDATE_NORM)):
-        raise NormLimitError(norm, limit, find_largest_tensor(update, model_layout))
+        raise NormLimitError(norm, limit, find_largest_tensor(chunks, model_layout))
+    if checks_chunks:
+        for _ in chunks:
+            pass
     return ValidatedUpdate(digest, norm)
 
 

@@ -8,12 +8,13 @@ from collections.abc import AsyncIterator
 from statistics import fmean
 from weakref import WeakValueDictionary
 
-from lomara.aggregation import Term, accumulate_terms, get_sum_layout
+from lomara.aggregation import accumulate_terms, get_sum_layout
 from lomara.aggregation.forwarding import is_forwarded, split_forwarded_updates
+from lomara.aggregation.quantized import InvalidStreamsError
 from lomara.aggregation.sum_validation import decode_sum, validate_sum
 from lomara.aggregator.access import Peer
 from lomara.aggregator.context import SUM_MEMORY_SHARE, WorkerContext
-from lomara.aggregator.sums import ReplicatedSumStore
+from lomara.aggregator.sums import ReplicatedSumStore, create_term
 from lomara.aggregator.tickets import Ticket
 from lomara.aggregator.uploads import (
     check_declared_values,
@@ -98,10 +99,19 @@ def _add_forwarded_updates(
         if len(stream) > (max_size := get_max_upload_size(ticket, layout)):
             message = f"the update of {ticket.lease} has {len(stream)} bytes, over {max_size}"
             raise LomaraError("invalid", message)
-        if validate_upload(ticket, stream, layout, update.sample_count, None) != update.norm:
+        if (
+            validate_upload(ticket, stream, layout, update.sample_count, None, checks_chunks=False)
+            != update.norm
+        ):
             raise LomaraError("invalid", f"the update of {ticket.lease} declares another norm")
-        terms.append(Term(stream, update.weight, (), update.head_weights))
-    accumulate_terms(total, layout, terms)
+        terms.append(create_term(ticket, update, stream))
+    try:
+        accumulate_terms(total, layout, terms)
+    except InvalidStreamsError as error:
+        lease_id, cause = next(iter(error.errors.items()))
+        raise LomaraError(
+            "invalid", f"the update of {lease_id} is invalid: {cause.message}"
+        ) from None
 
 
 class SumAdmission:

@@ -13,6 +13,7 @@ from lomara.aggregation import (
     accumulate_terms_in_steps,
     get_sum_layout,
 )
+from lomara.aggregation.quantized import InvalidStreamsError, StreamCheck
 from lomara.aggregator.commit import RETRY_SECONDS, Batch, SumCommitter
 from lomara.aggregator.context import IngestContext, WorkerContext
 from lomara.aggregator.flush import FlushRule
@@ -60,6 +61,21 @@ def detect_damaged_file(member: SpooledUpdate) -> Iterator[None]:
         lease_id = member.ticket.lease
         message = f"the spool file of lease {lease_id} is lost or damaged"
         raise UnusableUpdatesError([lease_id], message) from None
+
+
+@contextlib.contextmanager
+def _collect_errors(errors: dict[str, LomaraError]) -> Iterator[None]:
+    try:
+        yield
+    except InvalidStreamsError as error:
+        errors.update(error.errors)
+
+
+def create_term(ticket: Ticket, update: Update, data: memoryview) -> Term:
+    check = None
+    if ticket.quantization:
+        check = StreamCheck(ticket.lease, ticket.quantization, update.sample_count)
+    return Term(data, update.weight, (), update.head_weights, check)
 
 
 class SumDeferredError(Exception):
@@ -126,6 +142,9 @@ class ReplicatedSumStore:
 class SumWriter:
     """Performs the I/O that a SumCommitter decides, at the times that a FlushRule gives."""
 
+    # False: the chunks of a `quantized` update are checked while it is added, in one decoding.
+    needs_valid_chunks = False
+
     def __init__(
         self,
         context: IngestContext,
@@ -171,7 +190,10 @@ class SumWriter:
     async def commit_update(
         self, ticket: Ticket, layout: Layout, slot: Slot, digest: str, update: Update
     ) -> Receipt | Rejection | None:
-        """Return the answer, or None if the update could not be stored. The slot is then free."""
+        """Return the answer, or None if the update could not be stored. The slot is then free.
+
+        Raises LomaraError if the chunks of a `quantized` update are invalid.
+        """
         answer = asyncio.get_running_loop().create_future()
         self._members[ticket.lease] = SpooledUpdate(ticket, layout, slot, digest, answer)
         context, key = self._context, ticket.sum_key
@@ -243,6 +265,12 @@ class SumWriter:
                 report = await self._store_sum(batch)
         except SumDeferredError:
             self._committer.record_failure(batch, time.monotonic() + _DEFERRAL_SECONDS)
+        except InvalidStreamsError as error:
+            self._committer.record_failure(batch, time.monotonic())
+            for lease_id, cause in error.errors.items():
+                self._committer.withdraw_update(batch.key, lease_id)
+                if not (answer := self._members.pop(lease_id).answer).cancelled():
+                    answer.set_exception(cause)
         except Exception as error:  # Whatever the cause, the updates must return to the queue.
             is_expected = isinstance(error, LomaraError)
             logger.warning("cannot store a sum: %s", error, exc_info=not is_expected)
@@ -278,16 +306,21 @@ class SumWriter:
         members = [(self._members[update.lease], update) for update in batch.updates]
         total = self._context.buffers.allocate(get_sum_layout(members[0][0].layout).size)
         terms = [
-            Term(item.slot.map_data(), update.weight, (), update.head_weights)
+            create_term(item.ticket, update, item.slot.map_data())
             for item, update in members
             if not item.slot.is_file
         ]
+        errors: dict[str, LomaraError] = {}  # Of all members, so that one more attempt suffices.
         if add := bool(terms):
-            await self._steps.run(accumulate_terms_in_steps(total, members[0][0].layout, terms))
+            with _collect_errors(errors):
+                await self._steps.run(accumulate_terms_in_steps(total, members[0][0].layout, terms))
         for member, update in members:
             if member.slot.is_file:
-                await self._add_file(total, member, update, add)
+                with _collect_errors(errors):
+                    await self._add_file(total, member, update, add)
                 add = True
+        if errors:
+            raise InvalidStreamsError(errors)
         return total
 
     async def _add_file(
@@ -295,7 +328,7 @@ class SumWriter:
     ) -> None:
         with detect_damaged_file(member):
             data = await member.slot.load_data()
-            term = Term(data, update.weight, (), update.head_weights)
+            term = create_term(member.ticket, update, data)
             await self._steps.run(
                 accumulate_checked_term(total, member.layout, term, member.digest, add=add)
             )

@@ -130,13 +130,23 @@ def get_max_upload_size(ticket: Ticket, layout: Layout) -> int:
 
 
 def validate_upload(
-    ticket: Ticket, data: memoryview, layout: Layout, sample_count: int, digest: str | None
+    ticket: Ticket,
+    data: memoryview,
+    layout: Layout,
+    sample_count: int,
+    digest: str | None,
+    checks_chunks: bool,
 ) -> float:
-    """Return the update's norm."""
+    """Return the update's norm. checks_chunks is as in validate_quantized_update."""
     max_norm = ticket.limits.compute_norm_limit(sample_count)
     if ticket.quantization:
         validate = partial(
-            validate_quantized_update, data, layout, ticket.quantization, sample_count
+            validate_quantized_update,
+            data,
+            layout,
+            ticket.quantization,
+            sample_count,
+            checks_chunks=checks_chunks,
         )
     else:
         validate = partial(validate_update, data, layout, ticket.encoding)
@@ -369,7 +379,13 @@ class UploadReceiver:
                 async with self._validations:
                     data = await upload.slot.load_data()
                     norm = await context.compute_threads.run(
-                        validate_upload, ticket, data, layout, request.sample_count, upload.digest
+                        validate_upload,
+                        ticket,
+                        data,
+                        layout,
+                        request.sample_count,
+                        upload.digest,
+                        self._sums.needs_valid_chunks,
                     )
             update = create_update(ticket, request, norm)
             answer = await self._sums.commit_update(

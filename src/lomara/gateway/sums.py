@@ -99,6 +99,8 @@ class CentralSumStore:
 
 
 class GatewaySumWriter(SumWriter):
+    needs_valid_chunks = True  # It may forward an update, and reserves a sum's members first.
+
     def __init__(self, context: GatewayContext, held: HeldUpdates, egress_log: EgressLog) -> None:
         policy = context.policy
         self._gateway_rule = GatewayFlushRule(

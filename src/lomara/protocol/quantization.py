@@ -18,7 +18,7 @@ POOLED_BITS_PER_PARAMETER = 4.0
 MAX_BITS_PER_PARAMETER = 16.0
 # An update's rate follows its weight over the job's mean weight, within these bounds.
 MIN_WEIGHT_RATIO = 1 / 8
-MAX_WEIGHT_RATIO = 4.0
+MAX_WEIGHT_RATIO = 8.0
 # The cap exceeds the largest rate by this factor, so an encoder rarely has to try again.
 _CAP_FACTOR = 1.125
 

@@ -155,7 +155,8 @@ class Quantizer:
             square_sum = self._sum_squares(source, values)
             self._square_sum += square_sum
             if source.exact_dtype is None:
-                statistics.append(measure_chunk(values, self._get_row_length(source)))
+                row_length = self._get_row_length(source)
+                statistics.append(measure_chunk(values, row_length, self._get_importance(source)))
             else:
                 self._exact_square_sum += square_sum
                 self._exact_chunks[index] = encode_exact_chunk(values, source.exact_dtype)
@@ -222,6 +223,11 @@ class Quantizer:
         raise LomaraError(
             "invalid", f"the delta of tensor {name!r} has NaN, infinity or a norm over 1e30"
         )
+
+    def _get_importance(self, source: _ChunkSource) -> float:
+        """Noise in a small tensor, such as a bias or an output layer, changes the loss most."""
+        tensor_length = count_components(self._layout, source.parts[0].name)
+        return 1 / math.sqrt(min(max(tensor_length, source.length), CHUNK_SIZE))
 
     def _get_row_length(self, source: _ChunkSource) -> int:
         shape = self._layout.tensors[source.parts[0].name].shape

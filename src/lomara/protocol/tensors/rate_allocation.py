@@ -34,6 +34,7 @@ _SEARCH_ITERATION_COUNT = 10
 class ChunkStatistics(NamedTuple):
     length: int
     row_length: int  # The last extent of its tensor.
+    importance: float  # The factor of its variance in the total.
     unit: float  # The largest power of 2 that is no larger than its largest magnitude.
     histogram: Array  # Of the magnitudes below 2 * unit, in _BIN_COUNT bins.
 
@@ -43,7 +44,7 @@ class ChunkPlan(NamedTuple):
     step: float
 
 
-def measure_chunk(values: Array, row_length: int) -> ChunkStatistics:
+def measure_chunk(values: Array, row_length: int, importance: float) -> ChunkStatistics:
     """`values` are finite float32 numbers."""
     bins = (values.view(np.uint32) << 1) >> (_BIN_SHIFT + 1)
     counts = np.bincount(bins, minlength=_BINS_PER_OCTAVE)
@@ -53,7 +54,7 @@ def measure_chunk(values: Array, row_length: int) -> ChunkStatistics:
     padded = np.zeros(end, np.float32)
     padded[_BIN_COUNT : _BIN_COUNT + counts.size] = counts
     histogram = padded[end - _BIN_COUNT :].copy()
-    return ChunkStatistics(values.size, row_length, 2.0 ** (exponent - 127), histogram)
+    return ChunkStatistics(values.size, row_length, importance, 2.0 ** (exponent - 127), histogram)
 
 
 class _BinTables(NamedTuple):
@@ -126,9 +127,9 @@ class RateAllocator:
         tables = _create_bin_tables()
         histograms = np.array([chunk.histogram for chunk in chunks]).reshape(-1, _BIN_COUNT)
         self._units = np.array([chunk.unit for chunk in chunks])
-        squared_units = self._units[:, None] ** 2
-        self._squares = histograms @ tables.squares[:, None] * squared_units
-        self._variances = histograms @ tables.variances * squared_units
+        factors = np.array([chunk.importance * chunk.unit**2 for chunk in chunks])[:, None]
+        self._squares = histograms @ tables.squares[:, None] * factors
+        self._variances = histograms @ tables.variances * factors
         self._bits = np.array(list(map(_estimate_bits, chunks))).reshape(self._variances.shape)
         nearest = [_list_nearest_strides(chunk.row_length) for chunk in chunks]
         self._nearest_strides = np.array(nearest, np.uint8).reshape(-1, MAX_STRIDE + 1)
