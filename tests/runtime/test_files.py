@@ -52,7 +52,7 @@ def test_byte_order_mark_and_crlf_are_accepted(path: Path, encoding: str, newlin
         ('max_leases = "3"', "key `max_leases`: expected an integer (at least 1"),
         (
             'encoding = "zip"',
-            "key `encoding`: expected 'bfloat16' or 'int8' or 'native', got 'zip'",
+            "key `encoding`: expected 'bfloat16' or 'int8' or 'native' or 'quantized', got 'zip'",
         ),
         ("max_stalenes = 1", "unknown key `max_stalenes`: expected `max_staleness`"),
         (

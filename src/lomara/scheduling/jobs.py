@@ -6,9 +6,10 @@ from collections import Counter
 
 from lomara.core.jobs.demand import get_open_version
 from lomara.core.jobs.members import count_member_boxes
+from lomara.core.jobs.quantization import count_upload_bytes
 from lomara.core.rounds.sealing import MAX_ROUND_FACTOR, get_end_time
-from lomara.core.state import ClusterState, Job
-from lomara.protocol.box import Capacity
+from lomara.core.state import ClusterState, Job, Lease
+from lomara.protocol.box import Capacity, Release
 from lomara.protocol.patches import estimate_download_bytes
 from lomara.scheduling import policy
 from lomara.scheduling.downloads import DownloadEstimates
@@ -41,6 +42,8 @@ class JobState:
         self.download_megabits = download_bytes * MEGABITS_PER_BYTE  # The mean over leases.
         self.downloads = DownloadEstimates(job)
         self.upload_megabits = job.expected_upload_bytes * MEGABITS_PER_BYTE
+        # By box name, for the boxes whose last update was larger: its size over the expected one.
+        self._upload_factors: dict[str, float] = {}
         self.has_rounds = spec.max_versions != 0  # Otherwise it only evaluates.
         self.min_updates = spec.min_updates if self.has_rounds else 0
         self._member_minimums: dict[str, int] = {}  # By task.
@@ -127,6 +130,19 @@ class JobState:
         """Follow a `quantized` job's rate. Return whether `requirements` is out of date."""
         self.upload_megabits = self.job.expected_upload_bytes * MEGABITS_PER_BYTE
         return self.requirements.upload_bytes != self.job.expected_upload_bytes
+
+    def get_upload_megabits(self, box_name: str) -> float:
+        return self.upload_megabits * self._upload_factors.get(box_name, 1.0)
+
+    def record_upload_size(self, lease: Lease, release: Release | None = None) -> None:
+        """A `quantized` update is larger from a box with more samples, or with min_sum_size."""
+        if lease.quantization is None:
+            return
+        factor = count_upload_bytes(lease, release) / self.job.expected_upload_bytes
+        if factor > policy.ESTIMATE_TOLERANCE:
+            self._upload_factors[lease.box] = factor
+        elif release is not None and release.outcome == "uploaded":
+            self._upload_factors.pop(lease.box, None)
 
     def refresh_requirements(self) -> None:
         """Only between two solutions, because each finds a job's supply by its requirements."""

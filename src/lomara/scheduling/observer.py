@@ -108,7 +108,8 @@ class SchedulingObserver(StateObserver):
         job = job or max((group for group, _ in charges), key=_get_declared_seconds)
         if lease.train:
             seconds = estimates.estimate_fixed_seconds(box, job, lease.work_fraction)
-            seconds += job.upload_megabits / min(lease.uplink_mbps, box.uplink_limit)
+            job.record_upload_size(lease)
+            seconds += job.get_upload_megabits(lease.box) / min(lease.uplink_mbps, box.uplink_limit)
             estimates.record_grant(job, seconds)
         else:
             seconds = estimates.estimate_evaluation_seconds(box, job)
@@ -165,6 +166,7 @@ class SchedulingObserver(StateObserver):
             estimates.record_release(box, held, release, time)
         if release is not None:
             held.job.downloads.record_release(lease, release)
+            held.job.record_upload_size(lease, release)
         record_participation(held, -1)
         self._set_slice(held, 0.0, max(time, held.change_time))
         seconds, job = held.run_seconds * lease.slot_count, held.job

@@ -63,7 +63,7 @@ def create_offer(box: BoxState, job: JobState, now: float) -> Work | None:
     if box.failures and now < box.failures.get(job.job.name, (0, now))[1]:
         return None
     fixed_seconds = estimate_fixed_seconds(box, job, 1.0)
-    megabits, deadline, fraction = job.upload_megabits, job.finish_time, 1.0
+    megabits, deadline, fraction = job.get_upload_megabits(box.box.name), job.finish_time, 1.0
     largest = min(job.declared_uplink or capacity.uplink_mbps, box.uplink_limit)
     least = compute_least_uplink(fixed_seconds, megabits, deadline - now)
     is_tight = least > largest / (1 if job.declared_uplink else box.group.lease_count)
@@ -133,7 +133,10 @@ def create_remainder(box: BoxState, held: HeldLease, now: float) -> Work:
         total_seconds = estimate_fixed_seconds(box, job, lease.work_fraction)
     else:
         total_seconds = estimate_evaluation_seconds(box, job)
-    run_seconds, megabits = held.get_run_seconds(now), job.upload_megabits * lease.train
+    run_seconds, megabits = (
+        held.get_run_seconds(now),
+        job.get_upload_megabits(lease.box) * lease.train,
+    )
     fixed_seconds = total_seconds - run_seconds
     if fixed_seconds < 0:  # A lease that is overdue is taken to need as long again.
         start = max(total_seconds, held.restart_seconds)
@@ -165,7 +168,7 @@ def _fit_work(box: BoxState, job: JobState, uplink_mbps: float, seconds: float) 
     """Return the fraction of the local work that ends within `seconds`."""
     margin = policy.TIME_MARGIN if box.is_speed_measured else policy.UNMEASURED_MARGIN
     seconds = seconds / policy.TIME_MARGIN - estimate_fixed_seconds(box, job, 0.0)
-    seconds -= job.upload_megabits / uplink_mbps
+    seconds -= job.get_upload_megabits(box.box.name) / uplink_mbps
     return seconds / (job.train_seconds * box.slowdown * margin + 1e-9)
 
 
@@ -175,7 +178,7 @@ def estimate_shared_seconds(box: BoxState, job: JobState) -> float:
     fraction = min(job.count_lease_slots(capacity) / box.group.lease_count, 1.0)
     uplink_mbps = min(job.declared_uplink or capacity.uplink_mbps * fraction, box.uplink_limit)
     seconds = estimate_fixed_seconds(box, job, job.job.spec.min_work_fraction)
-    return seconds + job.upload_megabits / uplink_mbps
+    return seconds + job.get_upload_megabits(box.box.name) / uplink_mbps
 
 
 def is_eligible(box: BoxState, job: JobState) -> bool:
