@@ -14,7 +14,7 @@ from lomara.aggregation import (
     get_sum_layout,
     validate_update,
 )
-from lomara.aggregation.quantized import validate_stream
+from lomara.aggregation.validation import validate_quantized_update
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.quantization import create_quantization
 from lomara.protocol.tensors import allocate_buffer, describe_model, parse_layout
@@ -53,7 +53,7 @@ def train_boxes(workload, model):
         data = b"".join(update.parts)
         assert len(data) == update.size <= max_bytes
         if quantization:
-            validate_stream(data, layout, quantization, 20)
+            validate_quantized_update(data, layout, quantization, 20)
         else:
             validate_update(data, layout, task.encoding, expected_digest=update.digest)
         updates[f"sim-{index}:1"] = update
