@@ -1,5 +1,12 @@
 """A follower's timeout follows the leader's measured speed."""
 
+import asyncio
+import socket
+import ssl
+
+from api.cluster import wait_until
+from lomara.coordinator.replication import leader_probe, takeover
+from lomara.coordinator.replication.leader_probe import is_listening
 from lomara.coordinator.replication.takeover import (
     INTERVAL_HISTORY_SECONDS,
     MAX_TAKEOVER_SECONDS,
@@ -26,9 +33,52 @@ def test_outage_does_not_delay_the_next_failover():
     assert timeout.get_seconds(0.0) == MIN_TAKEOVER_SECONDS
 
 
-def test_large_state_is_awaited_longer():
+def test_leader_of_a_large_fleet_is_awaited_longer_unless_it_is_gone():
     timeout = TakeoverTimeout()
 
-    timeout.snapshot_cpu_seconds = 0.5
+    timeout.box_count = 120_000
+    timeout.record_interval(1.4, 0.0)
 
-    assert timeout.get_seconds(0.0) > 1.0
+    assert timeout.get_seconds(INTERVAL_HISTORY_SECONDS) > 1.0
+    assert timeout.get_seconds(0.0, is_leader_gone=True) == MIN_TAKEOVER_SECONDS
+
+
+async def test_process_that_answers_nothing_is_listening_until_it_exits():
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        address = f"127.0.0.1:{listener.getsockname()[1]}"
+        assert await is_listening(address, ssl.create_default_context())
+
+    assert not await is_listening(address, ssl.create_default_context())
+
+
+async def test_relay_without_a_coordinator_is_not_listening():
+    async def close_after_hello(reader, writer):
+        await reader.read(1)
+        writer.close()
+
+    async with await asyncio.start_server(close_after_hello, "127.0.0.1", 0) as relay:
+        address = f"127.0.0.1:{relay.sockets[0].getsockname()[1]}"
+
+        assert not await is_listening(address, ssl.create_default_context())
+
+
+async def test_follower_awaits_a_listening_leader_and_replaces_one_that_is_gone(
+    api_cluster, monkeypatch
+):
+    for name in ("MAX_TAKEOVER_SECONDS", "MAX_FLEET_DELAY_SECONDS", "DELAY_SECONDS_PER_BOX"):
+        monkeypatch.setattr(takeover, name, 1000.0)
+    api_cluster.join_boxes({"box": "site"})
+    await api_cluster.wait_for_replicas()
+    leader, answers = api_cluster.leader, []
+    followers = [driver for name, driver in api_cluster.drivers.items() if name != leader]
+
+    async def report_exit_after_three_probes(*arguments):
+        assert len(answers) >= 3 or not any(driver.is_leader for driver in followers)
+        answers.append(len(answers) < 3 and await is_listening(*arguments))
+        return answers[-1]
+
+    monkeypatch.setattr(leader_probe, "is_listening", report_exit_after_three_probes)
+    api_cluster.logs[leader].is_paused = True
+
+    await wait_until(lambda: any(driver.is_leader for driver in followers))
+    assert answers[:4] == [True, True, True, False]

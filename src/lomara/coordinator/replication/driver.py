@@ -11,6 +11,7 @@ from typing import TypeVar
 from lomara.config import NodeConfig
 from lomara.consensus.checksums import LogCorrupt
 from lomara.consensus.log import LeadershipLost, LogCompacted, LogTail, ReplicatedLog
+from lomara.coordinator.replication.leader_probe import LeaderProbe
 from lomara.coordinator.replication.snapshots import SnapshotWriter
 from lomara.coordinator.replication.takeover import (
     MAX_TAKEOVER_SECONDS,
@@ -35,6 +36,8 @@ QUORUM_RECOVERY_SECONDS = 0.2
 # for this many takeover timeouts afterwards, in which the workers link to the new leader.
 STALLED_LOG_SECONDS = 0.4
 FAILOVER_TIMEOUT_COUNT = 2
+# With less of the timeout left, a probe of a silent leader could only delay the takeover.
+MIN_PROBE_GAIN_SECONDS = 0.3
 # A coordinator that has resigned lets the others take over first, whatever their timeouts.
 RESIGNED_TAKEOVER_DELAY_SECONDS = MAX_TAKEOVER_SECONDS + 1
 # Its delay if the leader has failed instead of resigning. It may be the only possible successor.
@@ -60,6 +63,7 @@ class Driver:
         self._log = log
         self._snapshots = SnapshotWriter(config, log)
         self._takeover = TakeoverTimeout()
+        self._probe = LeaderProbe(config)
         self._index = 0  # Of the last applied batch.
         # Since the head was last reached: where the log had a gap, and whether it was corrupt.
         self._gap_index: int | None = None
@@ -205,6 +209,7 @@ class Driver:
                 self.leader = tail.leader if has_leader and not self.upgrade.is_pending else None
                 if position != (tail.epoch, tail.head_index):
                     position, progress_time = (tail.epoch, tail.head_index), get_time()
+                    self._probe.record_progress()
                 await self._apply_tail(tail)
                 if self._index < tail.head_index:
                     continue
@@ -213,11 +218,14 @@ class Driver:
                 self._gap_index, self._has_read_corrupt_log = None, False
                 self.is_current_follower = 0 < tail.epoch == self.controller.state.epoch
                 timeout = self._takeover.get_seconds(time.monotonic())
+                if read_time > progress_time + STALLED_LOG_SECONDS:
+                    self._failover_end_time = read_time + FAILOVER_TIMEOUT_COUNT * timeout
+                    if has_leader and progress_time + timeout > get_time() + MIN_PROBE_GAIN_SECONDS:
+                        await self._probe.probe_leader(tail.leader)
+                timeout = self._takeover.get_seconds(time.monotonic(), self._probe.is_leader_gone)
                 takeover_time = max(progress_time + timeout, quorum_time + QUORUM_RECOVERY_SECONDS)
                 takeover_time += self._get_resignation_delay_seconds(tail.epoch)
                 takeover_time += self._get_successor_delay_seconds(tail.leader)
-                if read_time > progress_time + STALLED_LOG_SECONDS:
-                    self._failover_end_time = read_time + FAILOVER_TIMEOUT_COUNT * timeout
                 if progress_time >= read_time:
                     delay_seconds = PROGRESS_POLL_INTERVAL_SECONDS
                 elif read_time <= takeover_time:
@@ -283,6 +291,7 @@ class Driver:
         if commands == [RecordResignation()]:
             self._logged_resignation_epoch = state.epoch
         interval_seconds = state.clock.to_real_seconds(state.time - previous_time)
+        self._takeover.box_count = len(state.boxes)
         self._takeover.record_interval(interval_seconds, time.monotonic())
 
     async def _apply_tail(self, tail: LogTail) -> None:
@@ -290,12 +299,9 @@ class Driver:
             self._apply_batch(batch)
             self._index += 1
             await asyncio.sleep(0)
-        if tail.batches and self._index == tail.head_index and not self.upgrade.is_pending:
-            start_cpu_seconds = time.thread_time()
-            snapshot = self._snapshots.encode_if_due(self.controller)
-            if snapshot:
-                self._takeover.snapshot_cpu_seconds = time.thread_time() - start_cpu_seconds
-                self._snapshots.start_saving(self._index, snapshot)
+        is_at_head = tail.batches and self._index == tail.head_index and not self.upgrade.is_pending
+        if is_at_head and (snapshot := self._snapshots.encode_if_due(self.controller)):
+            self._snapshots.start_saving(self._index, snapshot)
 
 
 def _list_recent_keys(request_times: dict[str, float]) -> list[str]:

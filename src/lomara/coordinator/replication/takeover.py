@@ -9,8 +9,9 @@ MAX_TAKEOVER_SECONDS = 3.0
 # A leader that is not busy appends more often than this.
 USUAL_INTERVAL_SECONDS = 0.2
 INTERVAL_HISTORY_SECONDS = 60.0
-# The leader's longest steps visit the whole state, as encoding a snapshot does.
-SNAPSHOT_FACTOR = 2.0
+# A few steps of a leader visit every box, and may be longer than any that was measured.
+DELAY_SECONDS_PER_BOX = 20e-6
+MAX_FLEET_DELAY_SECONDS = 1.0
 # With several cells, between two coordinators' attempts. Followers see progress this far apart.
 SUCCESSOR_DELAY_SECONDS = 0.25
 # Likewise for the first leader of a log, whose coordinators may still be starting.
@@ -36,7 +37,7 @@ class TakeoverTimeout:
     """Follows the measured speed of the leader, so that a slow one is not deposed."""
 
     def __init__(self) -> None:
-        self.snapshot_cpu_seconds = 0.0  # Of this replica's last snapshot.
+        self.box_count = 0
         self._delay_seconds = 0.0
         self._delay_expiry_time = -math.inf
 
@@ -47,8 +48,12 @@ class TakeoverTimeout:
             self._delay_seconds = delay_seconds
             self._delay_expiry_time = now + INTERVAL_HISTORY_SECONDS
 
-    def get_seconds(self, now: float) -> float:
-        delay = max(2 * self._get_delay_seconds(now), SNAPSHOT_FACTOR * self.snapshot_cpu_seconds)
+    def get_seconds(self, now: float, is_leader_gone: bool = False) -> float:
+        """A leader that is gone cannot be merely slow, whatever the size of its state."""
+        if is_leader_gone:
+            return MIN_TAKEOVER_SECONDS
+        fleet_seconds = min(DELAY_SECONDS_PER_BOX * self.box_count, MAX_FLEET_DELAY_SECONDS)
+        delay = max(2 * self._get_delay_seconds(now), fleet_seconds)
         return min(MIN_TAKEOVER_SECONDS + delay, MAX_TAKEOVER_SECONDS)
 
     def _get_delay_seconds(self, now: float) -> float:
