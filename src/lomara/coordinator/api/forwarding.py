@@ -44,6 +44,8 @@ SILENCE_TIMEOUT_SECONDS = 3.0  # For one forwarded attempt, while the leader sta
 POLL_INTERVAL_SECONDS = 0.05
 CLOCK_ROUND_TRIP_SECONDS = 0.005
 _READ_CLOCK_OPERATION = "read_clock"
+# No user sees their answers, and the action that follows checks them again. So they need no commit.
+_ADVISORY_QUERIES = frozenset({"list_storage_targets"})
 
 logger = logging.getLogger(__name__)
 
@@ -231,6 +233,10 @@ class LeaderForwarder:
             await wait_for_cells(self._driver, envelope.operation)
             return response
         if query := self._queries.get(envelope.operation):
+            if envelope.operation in _ADVISORY_QUERIES:
+                with contextlib.suppress(LomaraError):  # A refusal must wait for the commit.
+                    call = term.submit(lambda _: self._create_call(envelope), wake=False)
+                    return msgspec.json.encode(query(call))
             # Encoding at once keeps later, uncommitted changes out of the response.
             return await self._driver.read(
                 lambda _: msgspec.json.encode(query(self._create_call(envelope)))

@@ -51,8 +51,9 @@ def _get_key(task: Task) -> str:
     return get_record_key(task.spec.name, task.id)
 
 
-def _measure_load(controller: Controller, task: Task) -> TaskLoad:
-    share = controller.explain_share(task.spec.name)
+def _measure_load(controller: Controller, task: Task, has_reasons: bool = True) -> TaskLoad:
+    query_share = controller.explain_share if has_reasons else controller.measure_share
+    share = query_share(task.spec.name)
     load = TaskLoad(task.running_count, task.acknowledged_count, task.error_counts, share)
     if controller.state.peers:
         scheduler, load.cell = controller.scheduler_guard.scheduler, controller.state.cell
@@ -111,15 +112,19 @@ def count_cell_task(call: Call) -> OptionalTaskCounts:
     return OptionalTaskCounts(_count_task(call, task) if task else None)
 
 
-def get_total_load(root: Controller, task: Task, answers: list[TaskLoads]) -> TaskLoad:
+def get_total_load(
+    root: Controller, task: Task, answers: list[TaskLoads], *, has_reasons: bool = True
+) -> TaskLoad:
     """Add the other cells' answers to list_cell_loads."""
     loads = (answer.loads.get(_get_key(task)) for answer in answers)
-    return _add_loads([_measure_load(root, task), *filter(None, loads)])
+    return _add_loads([_measure_load(root, task, has_reasons), *filter(None, loads)])
 
 
-def list_total_loads(call: Call, tasks: Iterable[Task]) -> list[tuple[Task, TaskLoad]]:
-    answers = call.decode_cell_answers(TaskLoads)
-    return [(task, get_total_load(call.controller, task, answers)) for task in tasks]
+def list_total_loads(
+    call: Call, tasks: Iterable[Task], *, has_reasons: bool = True
+) -> list[tuple[Task, TaskLoad]]:
+    root, answers = call.controller, call.decode_cell_answers(TaskLoads)
+    return [(task, get_total_load(root, task, answers, has_reasons=has_reasons)) for task in tasks]
 
 
 def list_task_counts(call: Call, task: Task) -> list[TaskCounts]:

@@ -34,7 +34,7 @@ def create_sample(call: Call) -> ShareSample:
     state, shares = call.state, {}
     ended = ("cancelled", "finished")
     tasks = (x for x in state.tasks.values() if x.status not in ended or x.running_count)
-    for task, load in list_total_loads(call, tasks):
+    for task, load in list_total_loads(call, tasks, has_reasons=False):
         status = load.share
         shares[task.spec.name] = _Share(
             round(status.running_slot_count, 2),
