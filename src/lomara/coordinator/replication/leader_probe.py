@@ -6,6 +6,7 @@ A busy or paused process still has a kernel that accepts its connections.
 import asyncio
 import math
 import ssl
+from functools import cached_property
 
 from lomara.config import COORDINATOR_PORT, NodeConfig
 from lomara.protocol.addresses import parse_address
@@ -40,9 +41,12 @@ async def is_listening(address: str, ssl_context: ssl.SSLContext) -> bool:
 class LeaderProbe:
     def __init__(self, config: NodeConfig) -> None:
         self._config = config
-        self._ssl_context = config.credentials.create_client_context()
         self._next_probe_time = -math.inf
         self.is_leader_gone = False
+
+    @cached_property
+    def _ssl_context(self) -> ssl.SSLContext:
+        return self._config.credentials.create_client_context()
 
     def record_progress(self) -> None:
         """Call when the log advances or gets another leader."""
