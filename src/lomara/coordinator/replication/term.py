@@ -61,6 +61,7 @@ class Term:
         self._wakeup = asyncio.Event()
         self._urgent_wakeup = asyncio.Event()  # A caller waits for the next batch.
         self._commit_waiters: list[asyncio.Future[bool]] = []
+        self._urgent_count = 0  # Those of _commit_waiters that are writes.
         self._capacity_waiters: deque[asyncio.Future[None]] = deque()
         self._batch_cpu_time = time.thread_time()
         self._batch_plan_seconds = 0.0  # The CPU time of the open batch's planning steps.
@@ -143,8 +144,12 @@ class Term:
             self._wakeup.set()
             if is_urgent:
                 self._request_batch()
-            if await waiter:
-                return
+            self._urgent_count += is_urgent
+            try:
+                if await waiter:
+                    return
+            finally:
+                self._urgent_count -= is_urgent
         raise LomaraError(
             "no_quorum", f"no quorum: {self._config.name} lost leadership; the outcome is unknown"
         )
@@ -260,7 +265,9 @@ class Term:
             for _ in range(MAX_STEPS_PER_APPEND):
                 if not self._controller.has_more_grants:
                     break
-                await asyncio.wait([append], timeout=PLAN_PAUSE_SECONDS)
+                # Each exchange of a request, and the append's own answer, would wait for a step.
+                seconds = PLAN_STEP_SECONDS if self._urgent_count else PLAN_PAUSE_SECONDS
+                await asyncio.wait([append], timeout=seconds)
                 if append.done() or not self.is_active:
                     break
                 self._advance_time()
