@@ -3,6 +3,7 @@
 from collections import Counter
 
 from lomara.core.jobs.demand import compute_demand
+from lomara.core.jobs.dormancy import is_dormant
 from lomara.core.state import ClusterState, Job
 from lomara.core.updates.limits import MAX_REJECTION_COUNT
 from lomara.core.updates.norm_sample import MAX_SAMPLE_SIZE
@@ -12,6 +13,7 @@ def validate_state(state: ClusterState) -> None:
     _validate_boxes(state)
     _validate_jobs(state)
     _validate_references(state)
+    assert all(is_dormant(state, state.jobs[name]) for name in state.dormant_jobs)
 
 
 def _validate_boxes(state: ClusterState) -> None:
@@ -99,6 +101,7 @@ def _validate_references(state: ClusterState) -> None:
     for task in state.tasks.values():
         for version in task.kept_versions + task.versions:
             expected.update((version.model_id, version.manifest_id))
+        expected.update(archive.blob_id for archive in task.archives)
     for job in state.jobs.values():
         expected.update((job.model_id, job.optimizer_state_id, job.trunk_id))
         expected.update(patch.blob_id for patch in job.patches)

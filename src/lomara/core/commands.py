@@ -190,6 +190,15 @@ class PinVersion(Tagged):
     is_pinned: bool
 
 
+class ArchiveVersions(Tagged):
+    """`blob` has the records of the task's versions with these numbers."""
+
+    task: str
+    task_id: str
+    numbers: list[int]
+    blob: Blob
+
+
 class SetWeight(Tagged):
     kind: Literal["task", "tenant"]
     name: str
@@ -304,6 +313,7 @@ Command = (
     | UpdateTask
     | RecoverTask
     | PinVersion
+    | ArchiveVersions
     | SetWeight
     | SplitJob
     | SetDraining

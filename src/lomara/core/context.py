@@ -26,6 +26,7 @@ class Context:
 
     def mark_job(self, job: Job) -> None:
         """The job's definition has changed, or its part of a round may be ready."""
+        self.state.dormant_jobs.discard(job.name)
         if self.state.peers:
             self.changed_jobs[job.name] = None
 

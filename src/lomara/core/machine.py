@@ -16,6 +16,7 @@ from lomara.core.context import Context
 from lomara.core.evaluations import results as evaluations
 from lomara.core.jobs import composition as jobs
 from lomara.core.jobs import demand
+from lomara.core.jobs.dormancy import is_dormant
 from lomara.core.leases import lifecycle as leases
 from lomara.core.leases import slices
 from lomara.core.leases.reservations import reserve_members
@@ -23,7 +24,7 @@ from lomara.core.rounds import publication
 from lomara.core.rounds import sealing as rounds
 from lomara.core.state import Worker
 from lomara.core.tasks import administration as tasks
-from lomara.core.tasks import bundles, changes, privacy, recovery, retention, usage
+from lomara.core.tasks import archives, bundles, changes, privacy, recovery, retention, usage
 from lomara.core.updates import commit as updates
 from lomara.protocol import link
 from lomara.protocol.box import Evaluation, Release
@@ -48,11 +49,13 @@ def apply_command(context: Context, command: commands.Command) -> None:
             blobs.advance_horizon(state, max_blob_horizon)
             if state.site_moves:
                 moves.export_drained_sites(context)
-            for job in state.jobs.values():
+            for job in state.list_active_jobs():
                 rounds.advance_round(context, job)
                 review_time = job.evaluation_review_time
                 if review_time is not None and review_time <= state.time:
                     demand.refresh_evaluations(context, job)
+                if job.demand == "none" and is_dormant(state, job):
+                    state.dormant_jobs.add(job.name)
         case commands.StartEpoch(epoch, leader):
             state.epoch, state.leader = epoch, leader
             membership.add_root_peer(state)
@@ -106,6 +109,8 @@ def apply_command(context: Context, command: commands.Command) -> None:
             recovery.recover_task(context, tasks.get_task(state, name))
         case commands.PinVersion(name, number, is_pinned):
             retention.pin_version(context, tasks.get_task(state, name), number, is_pinned)
+        case commands.ArchiveVersions():
+            archives.archive_versions(context, command)
         case commands.SetWeight():
             tasks.set_weight(context, command)
         case commands.SplitJob(groups, reason, is_final):

@@ -411,6 +411,15 @@ class Version(Struct):
     has_earlier_evaluations: bool = False  # Counted or pending when the settings changed.
 
 
+class VersionArchive(Record):
+    """A blob with the records of some versions from first_number to last_number."""
+
+    blob_id: str
+    first_number: int
+    last_number: int
+    last_publish_time: float
+
+
 class Ranking(Struct, frozen=True):
     """The keys of a spec that decide its best version."""
 
@@ -444,7 +453,7 @@ class Task(Struct):
     id: str = UNASSIGNED_TASK_ID
     site_error_counts: dict[str, dict[str, int]] = {}  # By site, then as in error_counts.
     last_errors: dict[str, ErrorSource] = {}
-    kept_versions: list[Version] = []  # Those before `versions` that still have their model.
+    kept_versions: list[Version] = []  # Those before `versions` that are in no archive.
     changes: list[TaskChange] = []  # The latest ones that `spec` includes.
     pending_changes: list[TaskChange] = []  # In order of from_version.
     site_metrics: dict[str, SiteMeans] = {}  # Each from the last version with the site's updates.
@@ -457,6 +466,11 @@ class Task(Struct):
     initial_weight: float | None = None  # As submitted, once SetWeight has replaced it.
     panel: Panel = field(default_factory=Panel)
     is_released: bool = False  # A member of a merge family that other cells may have trained.
+    archives: list[VersionArchive] = []
+
+    @property
+    def has_ended(self) -> bool:
+        return self.status in ("cancelled", "finished")
 
     @property
     def stored_size(self) -> int:
@@ -580,6 +594,7 @@ class ClusterState(Struct):
     last_revision: int = 0  # Of the jobs' definitions.
     # Those of other cells, which this one neither repairs nor deletes.
     remote_blobs: dict[str, StoredBlob] = {}
+    dormant_jobs: set[str] = set()  # By name: see jobs/dormancy.py. Never iterated.
 
     @property
     def is_root(self) -> bool:
@@ -624,6 +639,10 @@ class ClusterState(Struct):
     def find_enrolled_site(self, name: str) -> str:
         """Return the site of a box or a gateway, or an empty string."""
         return self.enrolled_boxes.get(name) or self.enrolled_gateways.get(name, "")
+
+    def list_active_jobs(self) -> list[Job]:
+        """Return those that are not dormant."""
+        return [job for name, job in self.jobs.items() if name not in self.dormant_jobs]
 
     def list_node_workers(self) -> list[WorkerInfo]:
         """Return the live workers of the cluster's own nodes."""

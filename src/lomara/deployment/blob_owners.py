@@ -22,6 +22,8 @@ def _list_task_blobs(state: ClusterState, task: Task) -> Iterator[tuple[str | No
         yield version.model_id, f"version {version.number}"
         yield version.manifest_id, f"manifest {version.number}"
     yield get_frozen_blob_id(state, task), "frozen tensors"
+    for archive in task.archives:
+        yield archive.blob_id, f"records {archive.first_number} to {archive.last_number}"
     if (job := state.jobs.get(task.job)) is None:
         return
     yield job.model_id, "the model in training"

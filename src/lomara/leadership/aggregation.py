@@ -140,7 +140,7 @@ class AggregationDispatcher:
         self, worker_name: str, report: RoundAggregated | JobComposed | SumsCompacted
     ) -> None:
         """Call after the state machine has applied `report`. A result that it discarded failed."""
-        for job in self._state.jobs.values():
+        for job in self._state.list_active_jobs():
             current = job.sealed_round or job.open_round
             if current.id == report.round_id and _is_result_missing(self._state, job, report):
                 message = f"its {type(report).__name__} was refused, as after a rise of copy_count"
@@ -151,7 +151,8 @@ class AggregationDispatcher:
         state = self._state
         if not workers:
             return
-        for job_name in self._assignments.keys() - state.jobs.keys():
+        jobs = {job.name: job for job in state.list_active_jobs()}
+        for job_name in [name for name in self._assignments if name not in jobs]:
             del self._assignments[job_name]
             self._failures.pop(job_name, None)
         self._are_preferences_current = False
@@ -159,7 +160,7 @@ class AggregationDispatcher:
             self._inherited_job_names.clear()
         aggregation_counts: Counter[str] = Counter()  # Of those in progress, by worker.
         waiting: list[tuple[Job, Assignment]] = []
-        for job in state.jobs.values():
+        for job in jobs.values():
             round_id = (job.sealed_round or job.open_round).id
             is_final = job.model_id is None or job.sealed_round is not None
             if round_id in self._inherited_job_names or not (is_final or job.open_round.sums):
@@ -214,11 +215,11 @@ class AggregationDispatcher:
             name for name, item in workers.items() if item.info.node not in state.draining_nodes
         }
         names = names or set(workers)
+        model_sizes = {job.name: job.download_bytes for job in state.list_active_jobs()}
         if (
             names != self._preference_worker_names
-            or state.jobs.keys() != self._preferred_workers.keys()
+            or model_sizes.keys() != self._preferred_workers.keys()
         ):
-            model_sizes = {job.name: job.download_bytes for job in state.jobs.values()}
             self._preferred_workers = assign_reducers(model_sizes, names)
             self._preference_worker_names = names
 

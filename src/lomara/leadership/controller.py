@@ -348,10 +348,10 @@ class Controller:
         return worker_name
 
     def _plan_splits(self) -> None:
-        for job in list(self.state.jobs.values()):
+        for job in self.state.list_active_jobs():
             if split := plan_member_split(self.state, job):
                 self._apply_decision(split)
-        for job in [job for job in self.state.jobs.values() if job.summaries]:
+        for job in [job for job in self.state.list_active_jobs() if job.summaries]:
             round_id = (job.sealed_round or job.open_round).id
             if self._evaluated_splits.get(job.name) == round_id:
                 continue

@@ -6,6 +6,7 @@ The state does not have their IDs. They are among the orphans from the time of t
 from typing import NamedTuple
 
 from lomara.core.state import LOST_DIGEST, ClusterState, Task, Version
+from lomara.core.tasks.retention import list_versions
 from lomara.protocol.values import get_blob_creation_time
 
 CLOCK_TOLERANCE_SECONDS = 2.0  # Real seconds, of a worker's estimate of the cluster time.
@@ -16,7 +17,7 @@ class UnloggedVersion(NamedTuple):
     version: Version
 
     def has_record(self, state: ClusterState) -> bool:
-        is_listed = self.version.number >= self.task.versions[0].number
+        is_listed = self.task.find_version(self.version.number) is not None
         return is_listed and state.tasks.get(self.task.spec.name) is self.task
 
     def may_own_file(self, state: ClusterState, blob_id: str) -> bool:
@@ -49,6 +50,6 @@ def list_unlogged_versions(state: ClusterState) -> list[UnloggedVersion]:
     return [
         UnloggedVersion(task, version)
         for task in state.tasks.values()
-        for version in task.versions
+        for version in list_versions(task)
         if version.digest == LOST_DIGEST
     ]

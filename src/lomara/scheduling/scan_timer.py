@@ -6,12 +6,13 @@ from lomara.core.state import ClusterState
 
 # A pass over this many jobs costs less than a batch of the log, and is never postponed.
 MAX_UNTHROTTLED_JOB_COUNT = 32
+DORMANT_JOB_COST = 0.02  # Of skipping it, relative to visiting a job.
 
 
 def compute_scan_interval(state: ClusterState, seconds_per_job: float, max_seconds: float) -> float:
     """Return real seconds."""
-    job_count = max(len(state.jobs) - MAX_UNTHROTTLED_JOB_COUNT, 0)
-    return min(job_count * seconds_per_job, max_seconds)
+    job_count = len(state.jobs) - (1 - DORMANT_JOB_COST) * len(state.dormant_jobs)
+    return min(max(job_count - MAX_UNTHROTTLED_JOB_COUNT, 0) * seconds_per_job, max_seconds)
 
 
 class ScanTimer:

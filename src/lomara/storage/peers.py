@@ -270,6 +270,8 @@ class BlobPeers:
         key: str,
         fetch_nodes: Sequence[str] = (),
         record_progress: Callable[[], None] | None = None,
+        *,
+        asks_own_node: bool = False,
     ) -> None:
         """Fill `destination` with the checked bytes from the first of `workers` that has them.
 
@@ -277,7 +279,7 @@ class BlobPeers:
         A transfer that advances is abandoned only for an untried node, and never if the caller
         follows it with record_progress.
         """
-        nodes_without_copy = {self._config.name}
+        nodes_without_copy = set() if asks_own_node else {self._config.name}
         errors = []
         candidates = self.order_workers(key, workers, get_cost=lambda node: random.random())
         timeouts = ResponseTimeouts(blob, self.client.timeout_seconds)

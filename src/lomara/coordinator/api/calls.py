@@ -4,7 +4,7 @@ An operation is a synchronous function of a Call. A query returns its response, 
 returns a Change. Neither modifies the state.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 from typing import NamedTuple, TypeVar
 
@@ -40,11 +40,19 @@ class Envelope(msgspec.Struct, frozen=True):
     cell_answers: tuple[bytes, ...] = ()  # JSON, of the other cells that the operation concerns.
 
 
+class ArchivesNotLoadedError(Exception):
+    """The operation is run again once these blobs are loaded."""
+
+    def __init__(self, blob_ids: list[str]) -> None:
+        self.blob_ids = blob_ids
+
+
 @dataclass(frozen=True)
 class Call:
     controller: Controller
     node: NodeConfig
     envelope: Envelope
+    archived_records: Mapping[str, list[api.VersionInfo]] = field(default_factory=dict)  # By blob.
 
     @property
     def state(self) -> ClusterState:

@@ -20,7 +20,15 @@ from lomara.coordinator.access_recorder import (
     find_added_coordinator,
 )
 from lomara.coordinator.api.access import check_revocation, get_role
-from lomara.coordinator.api.calls import Action, Call, Envelope, Query, TimeBounds
+from lomara.coordinator.api.archives import VersionArchiver
+from lomara.coordinator.api.calls import (
+    Action,
+    ArchivesNotLoadedError,
+    Call,
+    Envelope,
+    Query,
+    TimeBounds,
+)
 from lomara.coordinator.api.idempotency import (
     check_not_outdated,
     check_not_refused,
@@ -79,6 +87,7 @@ class LeaderForwarder:
             node,
             lambda name, path, body, cell: self.post_to_coordinator(name, path, body, cell=cell),
         )
+        self.archiver = VersionArchiver(driver, node)
         self._queries = {query.__name__: query for query in queries}
         self._actions = {action.__name__: action for action in actions}
         self._session = aiohttp.ClientSession(
@@ -86,6 +95,7 @@ class LeaderForwarder:
         )
 
     async def close(self) -> None:
+        self.archiver.close()
         await self.access_recorder.background_tasks.close()
         await self._session.close()
 
@@ -228,6 +238,14 @@ class LeaderForwarder:
         if envelope.operation == _READ_CLOCK_OPERATION:
             return msgspec.json.encode(LeaderClock(term.get_cluster_time(), term.start_time))
         await term.wait_for_capacity()
+        while True:
+            try:
+                return await self._answer_operation(envelope)
+            except ArchivesNotLoadedError as error:
+                await self.archiver.load_archives(error.blob_ids)
+
+    async def _answer_operation(self, envelope: Envelope) -> bytes:
+        term = self._driver.get_term()
         if action := self._actions.get(envelope.operation):
             response = await self._answer_action(action, envelope)
             await wait_for_cells(self._driver, envelope.operation)
@@ -245,7 +263,7 @@ class LeaderForwarder:
 
     def _create_call(self, envelope: Envelope) -> Call:
         check_revocation(self._driver.controller.state, envelope.identity)
-        return Call(self._driver.controller, self._node, envelope)
+        return Call(self._driver.controller, self._node, envelope, self.archiver.records)
 
     async def _answer_action(self, action: Action, envelope: Envelope) -> bytes:
         """Commit the action or its refusal, so that every attempt gets the same final answer."""

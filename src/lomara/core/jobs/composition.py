@@ -144,6 +144,7 @@ def mark_replaced_trunks(tasks: Sequence[Task]) -> None:
 def remove_job(context: Context, job: Job) -> None:
     sealed_ids = list_sum_ids(job.sealed_round) if job.sealed_round else []
     del context.state.jobs[job.name]
+    context.state.dormant_jobs.discard(job.name)
     context.expected_boxes.pop(job.name, None)
     for blob_id in (
         job.model_id,

@@ -106,6 +106,7 @@ def refresh_demand(context: Context, job: Job, *, changed: bool = False) -> None
 
 
 def refresh_evaluations(context: Context, job: Job) -> None:
+    context.state.dormant_jobs.discard(job.name)
     statuses = {context.state.tasks[task].status for task in job.tasks}
     accepts_leases = statuses <= {"running", "finished"} and not is_waiting_for_members(job)
     review_evaluations(

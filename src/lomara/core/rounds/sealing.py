@@ -52,6 +52,7 @@ def advance_round(context: Context, job: Job) -> None:
     Only the root does either, once every other cell has reported its count of the round.
     """
     state, spec, current = context.state, job.spec, job.open_round
+    state.dormant_jobs.discard(job.name)
     review_refused_boxes(context, job)
     may_decide = True
     if state.has_cells:

@@ -23,18 +23,18 @@ from lomara.core.rounds.sealing import advance_round
 from lomara.core.state import ClusterState, Job, Task, Version
 from lomara.core.tasks.bundles import check_bundle
 from lomara.core.tasks.changes import reopen_round
+from lomara.core.tasks.count_limits import check_active_count, check_submission_count
 from lomara.core.tasks.frozen import (
     add_frozen_blob,
     find_task_key,
     get_frozen_key,
     release_frozen_blob,
 )
-from lomara.core.tasks.retention import list_versions, release_version
+from lomara.core.tasks.retention import list_versions, release_archives, release_version
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.merge_patches import is_same_spec
 from lomara.protocol.tasks import TaskStatus
 
-MAX_TASK_COUNT = 2000
 _STATUS_BY_ACTION: dict[str, TaskStatus] = {
     "pause": "paused",
     "resume": "running",
@@ -63,8 +63,7 @@ def submit_task(context: Context, command: SubmitTask) -> None:
         discard_blobs(context, [model])
         _add_frozen_tensors(context, command)
         return
-    if len(state.tasks) >= MAX_TASK_COUNT:
-        raise LomaraError("too_large", f"the cluster has {MAX_TASK_COUNT} tasks; delete some")
+    check_submission_count(state)
     if not all(is_referenceable(state, blob) for blob in (model, command.frozen) if blob):
         raise LomaraError(
             "unavailable", f"the initial model was not stored on {state.copy_count} nodes in time"
@@ -171,6 +170,7 @@ def change_task(context: Context, command: ChangeTask) -> None:
     job = context.state.jobs[task.job]
     if task.status in ("cancelled", "finished"):
         _check_resumable(task, job, command.action)
+        check_active_count(context.state)
         reopen_round(context.state, job)
     incumbent = find_rejoinable_job(context.state, task) if status == "running" else None
     task.status = status
@@ -233,6 +233,7 @@ def remove_task(context: Context, task: Task) -> None:
     remove_job(context, job)
     for version in list_versions(task):
         release_version(context, version)
+    release_archives(context, task, task.archives)
     del state.tasks[name]
     if state.active_cells:
         context.deleted_tasks.append(name)

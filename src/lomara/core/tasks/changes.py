@@ -38,6 +38,7 @@ from lomara.core.leases.shared import iterate_shared_leases
 from lomara.core.rounds.sealing import advance_round, are_other_cells_idle, revoke_unusable_leases
 from lomara.core.state import ClusterState, Job, Task
 from lomara.core.tasks.bundles import check_bundle
+from lomara.core.tasks.count_limits import check_active_count
 from lomara.core.tasks.retention import apply_retention
 from lomara.core.updates.empty import readmit_refused_boxes
 from lomara.core.updates.limits import review_limits
@@ -256,6 +257,8 @@ def _is_lease_changed(
 def update_task(context: Context, task: Task, patch: Patch, from_version: int | None) -> None:
     state = context.state
     plan = plan_change(state, task, patch, from_version)
+    if task.status == "finished" and plan.spec.max_versions != task.spec.max_versions:
+        check_active_count(state)
     for name, changes in plan.patches.items():
         member, change = state.tasks[name], TaskChange(plan.from_version, changes, state.time)
         member.pending_changes = insert_change(member.pending_changes, change)

@@ -1,4 +1,4 @@
-"""A task's earlier models and its manifests that no live node can read.
+"""A task's earlier models, manifests and archived records that no live node can read.
 
 The task continues without them, but every backup is incomplete until a recovery discards them.
 """
@@ -7,22 +7,29 @@ from typing import NamedTuple
 
 from lomara.core.blobs import release_blob
 from lomara.core.context import Context
-from lomara.core.state import ClusterState, Task, Version
-from lomara.core.tasks.retention import apply_retention, list_versions, release_version
+from lomara.core.state import ClusterState, Task, Version, VersionArchive
+from lomara.core.tasks.retention import (
+    apply_retention,
+    list_versions,
+    release_archives,
+    release_version,
+)
 
 
 class LostHistory(NamedTuple):
     models: list[Version]  # The versions whose model is unreadable.
     manifests: list[Version]  # The other versions whose manifest is unreadable.
+    archives: list[VersionArchive]  # The unreadable ones.
 
     @property
     def is_empty(self) -> bool:
-        return not (self.models or self.manifests)
+        return not (self.models or self.manifests or self.archives)
 
 
 def find_lost_history(state: ClusterState, task: Task, model_version: int) -> LostHistory:
     """Return what is unreadable up to model_version, from which the task continues."""
-    history = LostHistory([], [])
+    archives = [item for item in task.archives if item.blob_id in state.unreadable_blob_ids]
+    history = LostHistory([], [], archives)
     for version in list_versions(task):
         if version.number < model_version and version.model_id in state.unreadable_blob_ids:
             history.models.append(version)
@@ -38,4 +45,5 @@ def discard_lost_history(context: Context, task: Task, history: LostHistory) -> 
     for version in history.manifests:
         release_blob(context, version.manifest_id)
         version.manifest_id = None
+    release_archives(context, task, history.archives)
     apply_retention(context, task)  # It ranks the remaining versions.

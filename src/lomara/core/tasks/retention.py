@@ -4,7 +4,7 @@ from lomara.core.blobs import release_blob
 from lomara.core.context import Context
 from lomara.core.evaluations.panels import list_candidates
 from lomara.core.evaluations.ranking import is_open, update_candidates
-from lomara.core.state import Task, Version
+from lomara.core.state import Task, Version, VersionArchive
 from lomara.protocol.errors import LomaraError
 
 MAX_VERSION_RECORD_COUNT = 1000
@@ -14,39 +14,58 @@ MAX_SPARE_RESULT_COUNT = 2000
 
 
 def list_versions(task: Task) -> list[Version]:
-    """Return every record, in order."""
+    """Return every record that is not archived, in order."""
     return task.kept_versions + task.versions
 
 
+def get_first_number(task: Task) -> int:
+    """Before this version, only those that still have their model have a record."""
+    return max(task.versions[-1].number - MAX_VERSION_RECORD_COUNT + 1, 0)
+
+
+def list_covering_archives(task: Task, number: int) -> list[VersionArchive]:
+    """Return those that may have the version's record."""
+    if number < get_first_number(task):
+        return []
+    return [item for item in task.archives if item.first_number <= number <= item.last_number]
+
+
 def get_version(task: Task, number: int) -> Version:
-    first, last = task.versions[0].number, task.versions[-1].number
+    if version := task.find_version(number):
+        return version
+    if list_covering_archives(task, number):
+        raise _create_deletion_error(task, number)
+    raise create_missing_record_error(task, number)
+
+
+def create_missing_record_error(task: Task, number: int) -> LomaraError:
+    first, last = get_first_number(task), task.versions[-1].number
+    cause = f"it has versions {first} to {last}"
     if first <= number <= last:
-        return task.versions[number - first]
-    for version in task.kept_versions:
-        if version.number == number:
-            return version
-    raise LomaraError(
-        "not_found",
-        f"task {task.spec.name!r} has no record of version {number}; "
-        f"it has versions {first} to {last}",
+        cause = "a recovery found no copy of it"
+    return LomaraError(
+        "not_found", f"task {task.spec.name!r} has no record of version {number}; {cause}"
     )
 
 
 def get_retained_version(task: Task, number: int) -> Version:
     version = get_version(task, number)
     if version.model_id is None:
-        raise LomaraError(
-            "not_found",
-            f"version {number} of task {task.spec.name!r} was deleted: "
-            f"{_describe_deletion(task, number)}",
-        )
+        raise _create_deletion_error(task, number)
     return version
 
 
+def _create_deletion_error(task: Task, number: int) -> LomaraError:
+    cause = _describe_deletion(task, number)
+    return LomaraError(
+        "not_found", f"version {number} of task {task.spec.name!r} was deleted: {cause}"
+    )
+
+
 def _describe_deletion(task: Task, number: int) -> str:
-    if get_version(task, number).is_model_lost:
+    if (deleted := task.find_version(number)) and deleted.is_model_lost:
         return "a recovery found no copy of it"
-    for version in task.versions:
+    for version in list_versions(task):
         if version.restored_from is not None and version.restored_from < number < version.number:
             return f"a recovery continued from version {version.restored_from}"
     return f"retain_versions={task.spec.retain_versions}"
@@ -97,8 +116,16 @@ def apply_retention(context: Context, task: Task) -> None:
         if result_count > MAX_SPARE_RESULT_COUNT:
             _delete_results(version)
     old_versions = task.kept_versions + task.versions[:-MAX_VERSION_RECORD_COUNT]
-    task.kept_versions = [version for version in old_versions if version.model_id]
+    first_number = get_first_number(task)
+    task.kept_versions = [x for x in old_versions if x.model_id or x.number >= first_number]
     del task.versions[:-MAX_VERSION_RECORD_COUNT]
+    release_archives(context, task, [x for x in task.archives if x.last_number < first_number])
+
+
+def release_archives(context: Context, task: Task, archives: list[VersionArchive]) -> None:
+    for archive in archives:
+        release_blob(context, archive.blob_id)
+    task.archives = [archive for archive in task.archives if archive not in archives]
 
 
 def _trim_replica(context: Context, task: Task) -> None:

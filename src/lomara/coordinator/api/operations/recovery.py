@@ -68,11 +68,15 @@ def _list_losses(group: GroupRecovery, latest: int) -> list[TaskLoss]:
 
 
 def _add_lost_history(loss: TaskLoss, task: Task, history: LostHistory) -> list[str]:
-    """Add `history` to `loss`, and return a warning for each pinned or best version in it."""
+    """Add `history` to `loss`, and warn of each archive, and each pinned or best version."""
     loss.lost_earlier_versions = [version.number for version in history.models]
     loss.lost_manifests = [version.number for version in history.manifests]
     best = find_best_version(task)
-    return [
+    archive_warnings = [
+        f"{loss.task} loses archived records of versions {x.first_number} to {x.last_number}"
+        for x in history.archives
+    ]
+    return archive_warnings + [
         f"lost version {version.number} of {loss.task} is "
         f"{'its best version' if version is best else 'pinned'}"
         for version in history.models

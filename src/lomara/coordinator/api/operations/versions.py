@@ -1,13 +1,14 @@
 """Operations on published versions."""
 
 from bisect import bisect_left
+from operator import attrgetter
 
 from msgspec.structs import replace
 
-from lomara.coordinator.api.calls import Action, Call, Change, Query
+from lomara.coordinator.api.calls import Action, ArchivesNotLoadedError, Call, Change, Query
 from lomara.coordinator.cells.task_counts import add_task_counts, list_task_counts
-from lomara.core.commands import PinVersion
-from lomara.core.state import SiteMeans, Task, Version
+from lomara.core.commands import Command, PinVersion
+from lomara.core.state import SiteMeans, Task, Version, VersionArchive
 from lomara.core.tasks import retention
 from lomara.core.updates.metrics import compute_means, get_non_finite_counts
 from lomara.protocol import api
@@ -57,50 +58,129 @@ def select_version(task: Task, selector: str) -> Version:
     return best
 
 
+def _require_archives(call: Call, selections: list[tuple[Task, list[VersionArchive]]]) -> None:
+    """Return only if call.archived_records has every selected archive."""
+    blob_ids = [archive.blob_id for _, archives in selections for archive in archives]
+    for task, archives in selections:
+        for archive in archives:
+            is_loaded = archive.blob_id in call.archived_records
+            if archive.blob_id in call.state.unreadable_blob_ids and not is_loaded:
+                raise LomaraError(
+                    "unavailable",
+                    f"no live node can read the records of versions {archive.first_number} to "
+                    f"{archive.last_number} of task {task.spec.name!r}. Start a node that holds "
+                    f"them, or discard them with `lomara task recover {task.spec.name}`",
+                )
+    if not all(blob_id in call.archived_records for blob_id in blob_ids):
+        raise ArchivesNotLoadedError(blob_ids)
+
+
+def _select_archives(task: Task, min_number: int, min_time: float = 0.0) -> list[VersionArchive]:
+    return [
+        archive
+        for archive in task.archives
+        if archive.last_number >= min_number and archive.last_publish_time >= min_time
+    ]
+
+
+def _list_records(
+    call: Call, task: Task, min_number: int, min_time: float = 0.0
+) -> list[api.VersionInfo]:
+    """Return those from min_number on that were published at or after min_time, in order."""
+    archives = _select_archives(task, min_number, min_time)
+    _require_archives(call, [(task, archives)])
+    versions = retention.list_versions(task)
+    start_index = max(
+        bisect_left(versions, min_number, key=attrgetter("number")),
+        bisect_left(versions, min_time, key=attrgetter("publish_time")),
+    )
+    records = [describe_version(task, version) for version in versions[start_index:]]
+    min_number = max(min_number, retention.get_first_number(task))
+    for archive in archives:
+        archived = call.archived_records[archive.blob_id]
+        records += (x for x in archived if x.number >= min_number and x.publish_time >= min_time)
+    return sorted(records, key=attrgetter("number"))
+
+
+def _find_archived_record(call: Call, task: Task, selector: str) -> api.VersionInfo | None:
+    """Return None if the state has the record, or no archive can."""
+    if selector in ("latest", "best") or task.find_version(number := int(selector)):
+        return None
+    archives = retention.list_covering_archives(task, number)
+    _require_archives(call, [(task, archives)])
+    for archive in archives:
+        for record in call.archived_records[archive.blob_id]:
+            if record.number == number:
+                return record
+    raise retention.create_missing_record_error(task, number)
+
+
 def pin_version(call: Call) -> Change:
     task, is_pinned = call.get_task(), call.decode_body(api.PinRequest).pinned
-    version = select_version(task, call.parameters["version"])
+    selector = call.parameters["version"]
+    if not is_pinned and (record := _find_archived_record(call, task, selector)):
+        commands: list[Command] = []  # An archived version has no model, and is not pinned.
+    else:
+        record = describe_version(task, select_version(task, selector))
+        commands = [PinVersion(task.spec.name, record.number, is_pinned)]
     return Change(
-        [PinVersion(task.spec.name, version.number, is_pinned)],
+        commands,
         task.spec.name,
-        f"version={version.number} pinned={is_pinned}",
-        replace(describe_version(task, version), pinned=is_pinned),
+        f"version={record.number} pinned={is_pinned}",
+        replace(record, pinned=is_pinned),
         is_response_stored=True,
     )
 
 
 def get_version(call: Call) -> api.VersionInfo:
-    task = call.get_task()
-    return describe_version(task, select_version(task, call.parameters["version"]))
+    task, selector = call.get_task(), call.parameters["version"]
+    record = _find_archived_record(call, task, selector)
+    return record or describe_version(task, select_version(task, selector))
 
 
 def list_versions(call: Call) -> api.VersionList:
     task, query = call.get_task(), call.decode_body(api.VersionQuery)
-    versions = retention.list_versions(task)
-    if query.since is None:
-        versions = versions[-query.limit :]
-    else:
-        start_index = bisect_left(versions, query.since + 1, key=lambda item: item.number)
-        versions = versions[start_index : start_index + query.limit]
-    return api.VersionList(call.state.time, [describe_version(task, item) for item in versions])
+    if query.since is not None:
+        records = _list_records(call, task, query.since + 1)[: query.limit]
+        return api.VersionList(call.state.time, records)
+    records = _list_records(call, task, task.versions[-1].number - query.limit + 1)
+    if len(records) < query.limit:  # Some of those numbers have no record.
+        records = _list_records(call, task, 0)[-query.limit :]
+    return api.VersionList(call.state.time, records)
 
 
 def list_recent_versions(call: Call) -> api.VersionList:
-    query = call.decode_body(api.RecentVersionQuery)
-    selected: list[tuple[Task, Version]] = []
-    for task in call.list_tasks():
-        start_index = len(task.versions) - 1
-        if query.since_time is not None:
-            index = bisect_left(task.versions, query.since_time, key=lambda item: item.publish_time)
-            start_index = min(start_index, max(index, len(task.versions) - query.limit))
-        selected += [(task, version) for version in task.versions[start_index:]]
-        if len(selected) > MAX_LISTED_VERSION_COUNT:
-            raise LomaraError(
-                "too_large",
-                f"more than {MAX_LISTED_VERSION_COUNT} versions match; "
-                "raise since_time or lower limit",
-            )
-    return api.VersionList(call.state.time, [describe_version(*item) for item in selected])
+    query, tasks = call.decode_body(api.RecentVersionQuery), call.list_tasks()
+    if query.since_time is None:
+        return api.VersionList(
+            call.state.time, [describe_version(x, x.versions[-1]) for x in tasks]
+        )
+    limit, bounds, selections = min(query.limit, retention.MAX_VERSION_RECORD_COUNT), [], []
+    least_count = 0  # Of the matches. It is known before any archive is loaded.
+    for task in tasks:
+        latest = task.versions[-1]
+        min_number, min_time = latest.number - limit + 1, min(query.since_time, latest.publish_time)
+        if latest.publish_time < query.since_time:
+            min_number = latest.number
+        archives = _select_archives(task, min_number, min_time)
+        least_count += max((latest.number - item.last_number for item in archives), default=0)
+        bounds.append((task, min_number, min_time))
+        selections.append((task, archives))
+    _check_listed_count(least_count)
+    _require_archives(call, selections)
+    records: list[api.VersionInfo] = []
+    for task, min_number, min_time in bounds:
+        records += _list_records(call, task, min_number, min_time)
+        _check_listed_count(len(records))
+    return api.VersionList(call.state.time, records)
+
+
+def _check_listed_count(count: int) -> None:
+    if count > MAX_LISTED_VERSION_COUNT:
+        raise LomaraError(
+            "too_large",
+            f"more than {MAX_LISTED_VERSION_COUNT} versions match; raise since_time or lower limit",
+        )
 
 
 def _describe_means(version: int, site: SiteMeans) -> api.SiteScalars:
