@@ -23,6 +23,7 @@ from deterministic.worker import Worker
 from lomara.coordinator.replication import driver as driver_module
 from lomara.coordinator.replication import term
 from lomara.coordinator.replication.driver import Driver
+from lomara.coordinator.replication.leader_probe import CONNECT_TIMEOUT_SECONDS
 from lomara.core.commands import ChangeSlices, ChangeTask, SetWeight, SplitJob, SubmitTask
 from lomara.leadership import aggregation, scheduler_guard
 from lomara.leadership.repair import estimate_redundancy
@@ -93,12 +94,20 @@ class Cluster:
         )
         log = Log(self.store, machine, self.generator)
         self.drivers[machine.name] = Driver(
-            SimpleNamespace(name=machine.name, cluster=cluster, cell=self.cell), log
+            SimpleNamespace(name=machine.name, cluster=cluster, cell=self.cell),
+            log,
+            check_coordinator=partial(self._probe_machine, machine),
         )
         worker = Worker(self, machine)
         self.workers[worker.info.name] = worker
         self.start_task(self.drivers[machine.name].run(), machine.name)
         self.start_task(worker.run(), machine.name)
+
+    async def _probe_machine(self, source, name):
+        """A paused machine still accepts connections."""
+        await asyncio.sleep(CONNECT_TIMEOUT_SECONDS)
+        target = self.machines[name]
+        return source.is_connected() and target.is_up and target.can_send and target.can_receive
 
     def _cancel_tasks(self, node):
         for task in list(self.node_tasks.get(node, ())):

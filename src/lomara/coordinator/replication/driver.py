@@ -11,7 +11,11 @@ from typing import TypeVar
 from lomara.config import NodeConfig
 from lomara.consensus.checksums import LogCorrupt
 from lomara.consensus.log import LeadershipLost, LogCompacted, LogTail, ReplicatedLog
-from lomara.coordinator.replication.leader_probe import LeaderProbe
+from lomara.coordinator.replication.leader_probe import (
+    CoordinatorCheck,
+    LeaderProbe,
+    is_coordinator_listening,
+)
 from lomara.coordinator.replication.snapshots import SnapshotWriter
 from lomara.coordinator.replication.takeover import (
     MAX_TAKEOVER_SECONDS,
@@ -56,6 +60,7 @@ class Driver:
         config: NodeConfig,
         log: ReplicatedLog,
         on_state_discarded: Callable[[], None] = lambda: None,
+        check_coordinator: CoordinatorCheck | None = None,
     ) -> None:
         """on_state_discarded is called before each load. Only a collection frees the old state."""
         self._on_state_discarded = on_state_discarded
@@ -63,7 +68,7 @@ class Driver:
         self._log = log
         self._snapshots = SnapshotWriter(config, log)
         self._takeover = TakeoverTimeout()
-        self._probe = LeaderProbe(config)
+        self._probe = LeaderProbe(check_coordinator or partial(is_coordinator_listening, config))
         self._index = 0  # Of the last applied batch.
         # Since the head was last reached: where the log had a gap, and whether it was corrupt.
         self._gap_index: int | None = None

@@ -6,7 +6,7 @@ A busy or paused process still has a kernel that accepts its connections.
 import asyncio
 import math
 import ssl
-from functools import cached_property
+from collections.abc import Awaitable, Callable
 
 from lomara.config import COORDINATOR_PORT, NodeConfig
 from lomara.protocol.addresses import parse_address
@@ -17,6 +17,8 @@ CONNECT_TIMEOUT_SECONDS = 0.3
 # A relay in front of the coordinator accepts every connection, and closes it within this time.
 HANDSHAKE_TIMEOUT_SECONDS = 0.1
 PROBE_INTERVAL_SECONDS = 0.5
+
+CoordinatorCheck = Callable[[str], Awaitable[bool]]  # Whether the named coordinator is listening.
 
 
 async def is_listening(address: str, ssl_context: ssl.SSLContext) -> bool:
@@ -38,15 +40,19 @@ async def is_listening(address: str, ssl_context: ssl.SSLContext) -> bool:
     return True
 
 
+async def is_coordinator_listening(config: NodeConfig, name: str) -> bool:
+    try:
+        address = config.get_address(config.cluster.get_node(name), COORDINATOR_PORT)
+    except LomaraError:  # This node's list of nodes may be outdated.
+        return True
+    return await is_listening(address, config.credentials.create_client_context())
+
+
 class LeaderProbe:
-    def __init__(self, config: NodeConfig) -> None:
-        self._config = config
+    def __init__(self, check_coordinator: CoordinatorCheck) -> None:
+        self._check_coordinator = check_coordinator
         self._next_probe_time = -math.inf
         self.is_leader_gone = False
-
-    @cached_property
-    def _ssl_context(self) -> ssl.SSLContext:
-        return self._config.credentials.create_client_context()
 
     def record_progress(self) -> None:
         """Call when the log advances or gets another leader."""
@@ -54,12 +60,7 @@ class LeaderProbe:
 
     async def probe_leader(self, name: str) -> None:
         """Update is_leader_gone, unless that is set or the last probe is recent."""
-        config, now = self._config, asyncio.get_running_loop().time()
-        if self.is_leader_gone or now < self._next_probe_time:
-            return
-        self._next_probe_time = now + PROBE_INTERVAL_SECONDS
-        try:
-            address = config.get_address(config.cluster.get_node(name), COORDINATOR_PORT)
-        except LomaraError:  # This node's list of nodes may be outdated.
-            return
-        self.is_leader_gone = not await is_listening(address, self._ssl_context)
+        now = asyncio.get_running_loop().time()
+        if not self.is_leader_gone and now >= self._next_probe_time:
+            self._next_probe_time = now + PROBE_INTERVAL_SECONDS
+            self.is_leader_gone = not await self._check_coordinator(name)
