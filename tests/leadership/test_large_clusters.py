@@ -1,13 +1,18 @@
 """The passes over all jobs or boxes are spaced or divided, and still reach every one."""
 
+import random
+from statistics import median_low
+
+import pytest
 from msgspec.structs import replace
 from support.leader import Leader
 
-from lomara.core.commands import AdvanceTime, ExpireLeases, SubmitTask
+from lomara.core.commands import AdvanceTime, ChangeTask, ExpireLeases, SubmitTask
 from lomara.leadership import expiry
 from lomara.protocol import link
 from lomara.protocol.tasks import ModelInfo
 from lomara.protocol.values import Blob
+from lomara.scheduling import planner, policy
 
 
 def submit_tasks(leader, names):
@@ -52,3 +57,61 @@ def test_clock_of_many_jobs_advances_in_larger_steps():
     step_count = sum(isinstance(x, AdvanceTime) for x in controller.take_output()[0])
     assert 19 <= step_count <= 20
     assert controller.state.time >= 0.95
+
+
+def run_plans(leader, seconds, count):
+    controller = leader.controller
+    for _ in range(count):
+        controller.advance(controller.state.time + seconds)
+        for node in leader.sessions:
+            leader.report(node)
+        controller.plan()
+
+
+def test_burst_of_submissions_shares_one_addition_to_the_plan():
+    leader = Leader()
+    leader.join_box("box")
+    run_plans(leader, 0.05, 1)
+    submit_tasks(leader, [f"task{index}" for index in range(300)])
+    run_plans(leader, 0.05, 1)
+    scheduler = leader.controller.scheduler
+
+    submit_tasks(leader, ["late"])
+    run_plans(leader, 0.05, 10)
+    assert scheduler.jobs["late"].index == -1
+
+    run_plans(leader, 0.05, 15)
+    assert scheduler.jobs["late"].ledger.entitled_slot_count > 0
+
+
+def test_end_of_one_of_many_tasks_does_not_stop_the_grants(monkeypatch):
+    monkeypatch.setattr(planner, "estimate_pass_seconds", lambda _: planner.MAX_STEP_SECONDS)
+    leader = Leader()
+    leader.join_box("box")
+    submit_tasks(leader, [f"task{index}" for index in range(20)])
+    run_plans(leader, 0.25, 40)
+    job_planner = leader.controller.scheduler.planner
+
+    leader.controller.apply(ChangeTask("task0", "cancel"))
+    run_plans(leader, 0.25, 1)
+
+    assert job_planner.has_entitlements
+    assert "task0" not in job_planner.slot_counts
+    run_plans(leader, 0.25, 400)
+    assert len(job_planner.supply_table.supplies) == 20
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_common_slowdown_is_the_low_median_of_the_online_boxes(seed):
+    generator, leader = random.Random(seed), Leader()
+    for index in range(generator.randint(1, 8)):
+        leader.join_box(f"box{index}")
+    scheduler = leader.controller.scheduler
+    for box in scheduler.fleet.indexed_boxes:
+        box.slowdown = generator.uniform(0.5, 2.5)
+        scheduler.fleet.record_slowdown(box)
+    median = median_low(box.slowdown for box in scheduler.fleet.indexed_boxes)
+
+    slowdown = scheduler.fleet.find_common_slowdown(scheduler.jobs["task"])
+
+    assert slowdown == (median if median > policy.UNMEASURED_MARGIN else None)

@@ -1,13 +1,11 @@
 """Estimates of each job's real training time, and of each box's real speed and uplink."""
 
 import math
-from collections.abc import Sequence
-from statistics import median_low
 
 from lomara.core.jobs.quantization import count_upload_bytes
 from lomara.protocol.box import Release
 from lomara.scheduling import policy
-from lomara.scheduling.fleet import BoxState, HeldLease
+from lomara.scheduling.fleet import BoxState, Fleet, HeldLease
 from lomara.scheduling.jobs import JobState
 from lomara.scheduling.ledger import WINDOW_SECONDS
 from lomara.scheduling.requirements import MEGABITS_PER_BYTE
@@ -26,15 +24,12 @@ def estimate_evaluation_seconds(box: BoxState, job: JobState) -> float:
     return job.evaluation_seconds
 
 
-def correct_common_slowdown(job: JobState, boxes: Sequence[BoxState]) -> None:
+def correct_common_slowdown(job: JobState, fleet: Fleet) -> None:
     """Make a new job's estimate for its median box equal its declared train_seconds.
 
     If most boxes appear slow, the tasks that measured them have understated their train_seconds.
     """
-    groups = {box.group for box in boxes}
-    groups = {group for group in groups if job.requirements.is_offered_by(group.capacity)}
-    slowdown = median_low([x.slowdown for x in boxes if x.is_online and x.group in groups] or [1.0])
-    if slowdown > policy.UNMEASURED_MARGIN:
+    if slowdown := fleet.find_common_slowdown(job):
         job.train_seconds /= slowdown
 
 

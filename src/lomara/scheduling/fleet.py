@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from lomara.core.boxes.site_rules import get_declared_capacity
 from lomara.core.state import Box, Lease
 from lomara.protocol.box import Capacity
+from lomara.scheduling import policy
 from lomara.scheduling.drf import FloatArray
 from lomara.scheduling.jobs import JobState
 from lomara.scheduling.requirements import FleetSnapshot
@@ -146,6 +147,7 @@ class Fleet:
         self._snapshots: dict[bool, FleetSnapshot] = {}  # The last ones, by include_offline.
         self._rows = array("d")  # For each box: is_online, its group's index, uplink and downlink.
         self._census: Census | None = None
+        self._slow_boxes: set[BoxState] = set()  # At least those beyond UNMEASURED_MARGIN.
 
     def set_jobs(self, jobs: Sequence[JobState]) -> None:
         self.jobs, self.offering_counts = jobs, np.zeros(len(jobs))
@@ -179,7 +181,28 @@ class Fleet:
         self._rows[4 * state.index : 4 * state.index + 4] = self._rows[-4:]
         del self.indexed_boxes[-1], self._rows[-4:]
         self._snapshots.clear()
+        self._slow_boxes.discard(state)
         return state
+
+    def record_slowdown(self, box: BoxState) -> None:
+        """Call after box.slowdown may have risen."""
+        if box.slowdown > policy.UNMEASURED_MARGIN:
+            self._slow_boxes.add(box)
+        else:
+            self._slow_boxes.discard(box)
+
+    def find_common_slowdown(self, job: JobState) -> float | None:
+        """Return the low median of the job's online boxes, if it exceeds UNMEASURED_MARGIN."""
+        if not self._slow_boxes:
+            return None
+        groups = {x for x in self._groups.values() if job.requirements.is_offered_by(x.capacity)}
+        box_count = sum(group.online_count for group in groups)
+        if 2 * len(self._slow_boxes) <= box_count:
+            return None
+        boxes = (box for box in self._slow_boxes if box.is_online and box.group in groups)
+        slowdowns = sorted(x.slowdown for x in boxes if x.slowdown > policy.UNMEASURED_MARGIN)
+        index = (box_count - 1) // 2 - (box_count - len(slowdowns))
+        return slowdowns[index] if index >= 0 else None
 
     def take_census(self, now: float) -> Census:
         max_age_seconds = len(self.boxes) // 100 * CENSUS_SECONDS_PER_100_BOXES

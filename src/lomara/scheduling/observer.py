@@ -40,6 +40,7 @@ class SchedulingObserver(StateObserver):
         self._queue = BoxQueue(self.fleet, state.time)
         self._removed_job: JobState | None = None  # The last one, which a split may replace.
         self._are_jobs_changed = True
+        self._are_jobs_added = False  # Unlike other changes, this leaves the last plan valid.
         self._are_delays_due = False
         self._vanished_slot_count = 0.0
         self._discarded_seconds = 0.0  # Recent slot-seconds that jobs' aborts and changes revoked.
@@ -164,6 +165,7 @@ class SchedulingObserver(StateObserver):
             return
         if release is not None and lease.train and reason in ("uploaded", "expired"):
             estimates.record_release(box, held, release, time)
+            self.fleet.record_slowdown(box)
         if release is not None:
             held.job.downloads.record_release(lease, release)
             held.job.record_upload_size(lease, release)
@@ -244,7 +246,7 @@ class SchedulingObserver(StateObserver):
         state = self.jobs.get(job.name)
         if state is None:
             state = self.jobs[job.name] = JobState(job, now)
-            estimates.correct_common_slowdown(state, self.fleet.indexed_boxes)
+            estimates.correct_common_slowdown(state, self.fleet)
             self._inherit(state)
         is_pending = all(tasks[name].status == "running" for name in job.tasks)
         if is_pending != state.is_pending:
@@ -253,12 +255,12 @@ class SchedulingObserver(StateObserver):
             if is_pending:
                 state.ledger.clear(now)
             state.totals = state.ledger.get_totals(now)
-            self._are_jobs_changed = True
-        if is_pending != (state.index >= 0):
-            self._are_jobs_changed = True
+            self._are_jobs_changed |= state.index >= 0
+        self._are_jobs_added |= is_pending and state.index < 0
         is_waiting = is_waiting_for_members(job) or bool(find_unreadable_inputs(self.state, job))
         if is_waiting != state.is_waiting:
-            state.is_waiting, self._are_jobs_changed = is_waiting, True
+            state.is_waiting = is_waiting
+            self._are_jobs_changed |= state.index >= 0
         self._are_jobs_changed |= state.update_upload_size() and state.index >= 0
         self._are_delays_due |= job.open_round.open_time != state.open_time
         state.update_times(self.state)

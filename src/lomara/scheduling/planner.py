@@ -15,6 +15,8 @@ from lomara.scheduling.supply import SupplyTable, estimate_pass_seconds
 
 # The estimated CPU time that one call may spend on the entitlement.
 MAX_STEP_SECONDS = 0.012
+# The estimated CPU time for which grants may wait for a new supply table after the jobs change.
+MAX_PAUSE_SECONDS = 0.1
 # Solutions take at most this fraction of the time, after a first burst.
 MAX_SOLVER_DUTY = 0.005
 MAX_SOLUTION_AGE_SECONDS = 60.0
@@ -111,6 +113,18 @@ class Planner:
         elif is_due and self._solver is None and now >= self._program_time:
             self._solver = self._solve(is_urgent=False)
 
+    def _must_estimate_from_old_table(self) -> bool:
+        """Whether a new supply table would stop the grants for long, and change little."""
+        old_fleet = self.supply_table.fleet
+        pause_seconds = len(self._fleet.jobs) * estimate_pass_seconds(len(old_fleet.uplinks))
+        if self.has_entitlements or pause_seconds <= MAX_PAUSE_SECONDS:
+            return False
+        old_count, slot_count = (
+            float(np.sum(fleet.slot_counts * fleet.get_weights()))
+            for fleet in (old_fleet, self._fleet.take_snapshot())
+        )
+        return abs(slot_count - old_count) <= policy.MAX_FLEET_DRIFT * old_count
+
     def _solve(self, *, is_urgent: bool) -> Generator[float, None, None]:
         """If `is_urgent`, an estimate serves until the exact solution is ready."""
         state, jobs, old = self._state, self._fleet.jobs, self.supply_table
@@ -119,7 +133,9 @@ class Planner:
         needed = [job.requirements for job in jobs]
         drift = (self._fleet.change_count - old.fleet.change_count) / max(len(old.fleet.uplinks), 1)
         # A supply table cannot forget a job, so it is replaced when one leaves.
-        if not is_urgent or drift > policy.MAX_FLEET_DRIFT or old.supplies.keys() - needed:
+        is_outdated = drift > policy.MAX_FLEET_DRIFT or bool(old.supplies.keys() - needed)
+        uses_old_table = is_urgent and is_outdated and self._must_estimate_from_old_table()
+        if not is_urgent or (is_outdated and not uses_old_table):
             self.supply_table = SupplyTable(self._fleet.take_snapshot())
         table, fleet, resume_time = self.supply_table, self.supply_table.fleet, self._program_time
         self._box_counts = self._fleet.offering_counts.copy()
@@ -150,6 +166,9 @@ class Planner:
             self._adopt(list(tasks), np.minimum(estimates * corrections, maximums))
             self._resume_time = resume_time
             yield 0.0
+        if uses_old_table:
+            yield from self._solve(is_urgent=False)
+            return
         prices = np.zeros(len(tasks))
         try:
             needed = [job.requirements for job in tasks.values()]

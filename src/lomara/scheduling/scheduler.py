@@ -18,10 +18,14 @@ from lomara.scheduling.ledger import SAMPLE_SECONDS, WINDOW_SECONDS, SavedLedger
 from lomara.scheduling.observer import SchedulingObserver
 from lomara.scheduling.planner import list_claims
 from lomara.scheduling.preferences import Preferences
+from lomara.scheduling.scan_timer import ScanTimer
 
 FORMAT_VERSION = 1
 # Lags are updated this often, and DRF and the preferences every SAMPLE_SECONDS.
 REFRESH_SECONDS = 1.0
+# Real seconds. Adding jobs to the plan visits all, so a burst of submissions shares one addition.
+ADDITION_SECONDS_PER_JOB = 0.004
+MAX_ADDITION_SECONDS = 1.0
 # One plan() examines at most this many boxes, or steps of a search, without a decision.
 MAX_IDLE_VISIT_COUNT = 100
 # Real seconds for which an idle fleet waits for a merged model.
@@ -49,6 +53,7 @@ class Scheduler(SchedulingObserver):
     ) -> None:
         """`report_error` is called with each exception that the scheduler survives."""
         super().__init__(state, report_error)
+        self._add_timer = ScanTimer(state, ADDITION_SECONDS_PER_JOB, MAX_ADDITION_SECONDS)
         self._deferred_jobs: list[JobState] = []
         self._refresh_time = self._next_sample_time = state.time
         self._refreshed_change_count = 0
@@ -84,6 +89,7 @@ class Scheduler(SchedulingObserver):
         for box, slowdown, expiry_time in zip(boxes, saved.slowdowns, times, strict=False):
             box.slowdown, box.is_speed_measured = slowdown or 1.0, slowdown > 0
             box.speed_expiry_time = expiry_time
+            self.fleet.record_slowdown(box)
         for name, item in saved.jobs.items():
             job = self.jobs[name]
             job.ledger.load(item.ledger)
@@ -119,8 +125,8 @@ class Scheduler(SchedulingObserver):
     def follow(self) -> None:
         """Keep the plan and the lags current. A follower does so too, for when it takes over."""
         now, planner, fleet = self.state.time, self.planner, self.fleet
-        if self._are_jobs_changed:
-            self._are_jobs_changed = False
+        if self._are_jobs_changed or (self._are_jobs_added and self._add_timer.try_start_scan()):
+            self._are_jobs_changed = self._are_jobs_added = False
             for job in self.jobs.values():
                 job.index = -1
             jobs = [job for job in self.jobs.values() if job.is_pending]
