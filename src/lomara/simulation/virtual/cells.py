@@ -21,6 +21,8 @@ class VirtualCell:
         info = replace(WORKER_INFO, spool_bytes=spool_bytes)
         self._session = self.controller.connect(link.LinkHello(info, None, 0.0))
         self._sequence = 0
+        # They cause no batch of their own. Without them, every blob would be due for repair.
+        self.inventories: list[link.Inventory] = []
         self._credits = credits
         self._inbox: list[tuple[int, bytes]] = []  # Frames in flight, with their senders.
 
@@ -31,7 +33,8 @@ class VirtualCell:
             cell.controller.cells.connect(peer.number)
 
     def receive_frames(self) -> None:
-        reports, self.worker.reports = self.worker.reports, []
+        reports = [*self.worker.reports, *self.inventories]
+        self.worker.reports, self.inventories = [], []
         self._sequence += bool(reports)
         frame = link.ReportFrame(self._sequence, reports, self._credits)
         self.controller.receive(WORKER_INFO.name, self._session, frame)

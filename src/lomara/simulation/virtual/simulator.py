@@ -222,6 +222,8 @@ class Simulator:
                 self._fleet.revoke_lease(lease_id)
         elif type(order) is link.RevokeLease:
             self._fleet.revoke_lease(order.lease)
+        elif type(order) is link.ListBlobs:
+            cell.inventories.append(link.Inventory(order.requested_time, list(order.digests)))
         elif type(order) is link.CompactSums:
             cell.worker.compact_sums(order)
         elif type(order) is link.ComposeJob:
