@@ -31,7 +31,7 @@ def test_round_is_sealed_with_the_last_update_that_it_awaits(keys, seconds):
 @pytest.mark.parametrize(("end_time", "expected"), [(100, 100), (5000, 120)])
 def test_lease_that_never_ends_holds_the_seal_for_at_most_two_rounds(end_time, expected):
     scenario, _ = create_delayed_round(end_time)
-    (deadline,) = create_round_deadlines(scenario.state).deadlines.values()
+    (deadline,) = create_round_deadlines(scenario.state, [scenario.get_job()]).deadlines.values()
     assert deadline.due_time == expected
     scenario.advance(expected - 1)
     assert scenario.get_job().sealed_round is None

@@ -121,7 +121,7 @@ def test_round_asks_for_its_held_minimum_instead_of_aborting(min_sum_size, abort
     site.grant("c")
     site.advance(31)
 
-    (deadline,) = create_round_deadlines(site.state).deadlines.values()
+    (deadline,) = create_round_deadlines(site.state, [site.get_job()]).deadlines.values()
     assert site.get_job().abort_count == abort_count
     assert (deadline.due_time == 0) == (abort_count == 0)
 

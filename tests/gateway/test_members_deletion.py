@@ -5,7 +5,6 @@ import contextlib
 import errno
 import threading
 from pathlib import Path
-from types import SimpleNamespace
 from unittest import mock
 
 import pytest
@@ -16,7 +15,7 @@ from lomara.aggregator.sums import SumDeferredError, SumWriter
 from lomara.gateway.policy import GatewayPolicy
 from lomara.gateway.sums import GatewaySumWriter
 from lomara.gateway.update_store import HeldUpdates
-from lomara.protocol.link import MembersReserved
+from lomara.protocol.link import MembersReserved, RoundDeadlines
 from lomara.storage import disk_threads
 
 LEASE_IDS = ["a:1", "b:1"]
@@ -67,7 +66,7 @@ async def test_record_remains_while_a_member_cannot_be_deleted(writer, tmp_path,
             raise OSError(errno.EIO, "Input/output error")
         delete_update(lease_id)
 
-    writer.set_deadlines(SimpleNamespace(deadlines={}, references={}))
+    writer.set_deadlines(RoundDeadlines({}))
     await writer._reserve_members(LEASE_IDS)
     with (
         mock.patch.object(SumWriter, "commit_update"),

@@ -50,13 +50,15 @@ def test_overdue_round_asks_for_sums_only_while_they_can_bring_it_to_its_minimum
 
     for lease in leases:
         scenario.report(link.BoxSent(Release(lease, "uploaded")))
-        (deadline,) = create_round_deadlines(scenario.state).deadlines.values()
+        (deadline,) = create_round_deadlines(
+            scenario.state, [scenario.get_job()]
+        ).deadlines.values()
         due_times.append(deadline.due_time)
 
     assert due_times == [120, 0]
 
     scenario.report(link.ReserveMembers("sum", leases, is_exclusive=False))
-    (deadline,) = create_round_deadlines(scenario.state).deadlines.values()
+    (deadline,) = create_round_deadlines(scenario.state, [scenario.get_job()]).deadlines.values()
     assert deadline.due_time == 120
 
 

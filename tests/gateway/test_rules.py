@@ -18,6 +18,7 @@ from lomara.protocol.errors import LomaraError
 from lomara.protocol.link import (
     MemberWeight,
     RoundDeadline,
+    RoundDeadlines,
 )
 
 DEADLINE = RoundDeadline(due_time=300.0, round_seconds=300.0, min_base_version=3, is_final=False)
@@ -174,7 +175,7 @@ async def test_update_is_saved_for_a_restart_with_its_members_sample_counts():
         contextlib.closing(GatewaySumWriter(context, held, None)) as writer,
         mock.patch.object(SumWriter, "commit_update"),
     ):
-        writer.set_deadlines(SimpleNamespace(deadlines={}))
+        writer.set_deadlines(RoundDeadlines({}))
         ticket = mock.Mock(lease="a:1", tasks=(), task_ids=())
         await writer.commit_update(ticket, mock.Mock(), mock.Mock(), "", update)
 

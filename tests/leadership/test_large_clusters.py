@@ -9,6 +9,7 @@ from support.leader import Leader
 
 from lomara.core.commands import AdvanceTime, ChangeTask, ExpireLeases, SubmitTask
 from lomara.leadership import expiry
+from lomara.leadership.gateways import create_round_deadlines
 from lomara.protocol import link
 from lomara.protocol.tasks import ModelInfo
 from lomara.protocol.values import Blob
@@ -115,3 +116,33 @@ def test_common_slowdown_is_the_low_median_of_the_online_boxes(seed):
     slowdown = scheduler.fleet.find_common_slowdown(scheduler.jobs["task"])
 
     assert slowdown == (median if median > policy.UNMEASURED_MARGIN else None)
+
+
+def test_gateway_gets_only_changed_deadlines_and_a_changed_job_at_once():
+    leader = Leader()
+    submit_tasks(leader, [f"task{index}" for index in range(500)])
+    controller, known = leader.controller, {}
+    info = link.WorkerInfo("gateway/0", "gateway", "", "", "", 10**9, site="site")
+
+    def receive_deadlines():
+        nonlocal known
+        orders = controller.take_output()[1].get(info.name, [])
+        orders = [order for order in orders if isinstance(order, link.RoundDeadlines)]
+        for order in orders:
+            known = order.apply_to(known)
+        state = controller.state
+        assert known == create_round_deadlines(state, state.jobs.values()).deadlines
+        return sum(len(order.deadlines) for order in orders)
+
+    session = controller.connect(link.LinkHello(info, None, 0.0))
+    assert receive_deadlines() == 501
+    assert receive_deadlines() == 0
+    submit_tasks(leader, ["new"])
+    assert receive_deadlines() == 1
+    controller.apply(ChangeTask("task0", "cancel"))
+    assert receive_deadlines() == 1
+    controller.apply(ChangeTask("task0", "delete"))
+    assert receive_deadlines() == 0
+    known = {}
+    controller.connect(link.LinkHello(info, session, 0.0))
+    assert receive_deadlines() == 501

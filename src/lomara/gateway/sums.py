@@ -172,7 +172,7 @@ class GatewaySumWriter(SumWriter):
         self._gateway_rule.set_directory(directory)
 
     def set_deadlines(self, order: link.RoundDeadlines) -> None:
-        self._gateway_rule.deadlines = order.deadlines
+        self._gateway_rule.deadlines = order.apply_to(self._gateway_rule.deadlines)
         self._has_deadlines.set()
         self.review_updates()
 

@@ -41,13 +41,11 @@ from lomara.leadership.cells.links import CellLinks
 from lomara.leadership.completion import RoundCompletion
 from lomara.leadership.credit_allocation import CreditAllocator
 from lomara.leadership.credits import CreditLedger
+from lomara.leadership.deadlines import DeadlineTracker
 from lomara.leadership.deletions import DeletionQueue
 from lomara.leadership.expiry import ExpiryQueue
 from lomara.leadership.explanations import explain_share, measure_share
 from lomara.leadership.formats import convert_to_stored_form, decode_snapshot, encode_snapshot
-from lomara.leadership.gateways import (
-    create_round_deadlines,
-)
 from lomara.leadership.grants import GrantWriter
 from lomara.leadership.health import HealthMonitor
 from lomara.leadership.pools import WorkerPools
@@ -72,7 +70,6 @@ from lomara.protocol.link import (
     OrderFailed,
     ReportFrame,
     RoundAggregated,
-    RoundDeadlines,
     SumsCompacted,
     WorkerInfo,
 )
@@ -131,7 +128,9 @@ class Controller:
         self.state = state
         self.scheduler_guard = SchedulerGuard(state, saved_scheduler)
         self.credits = CreditLedger(state)
-        self._context = Context(state, ObserverPair(self.scheduler_guard, self.credits))
+        self._deadlines = DeadlineTracker(state)
+        observer = ObserverPair(ObserverPair(self.scheduler_guard, self.credits), self._deadlines)
+        self._context = Context(state, observer)
         self._commands: list[Command] = []
         self._granted: list[Lease] = []
         self._directory: Directory | None = None
@@ -143,7 +142,6 @@ class Controller:
         self._retirement = BoxRetirement(state)
         self._grants = GrantWriter(state)
         self._pools = WorkerPools(state, self.credits)
-        self._deadlines: RoundDeadlines | None = None
         self._allocator = CreditAllocator(state, self.credits, self.measure_share)
         self._relocator = LeaseRelocator(state, self.credits, self._choose_successor)
         self.sessions = SessionMonitor(state)
@@ -425,11 +423,9 @@ class Controller:
         for worker_name in recipients:
             context.orders[worker_name].insert(0, directory)
         if directory.gateways:
-            deadlines = create_round_deadlines(self.state)
-            is_changed = deadlines != self._deadlines
-            self._deadlines = deadlines
+            changes, complete = self._deadlines.take_changes(), self._deadlines.get_complete_order()
             for info in directory.gateways:
-                if is_changed or info.name in self._new_links:
+                if deadlines := complete if info.name in self._new_links else changes:
                     context.orders[info.name].insert(0, deadlines)
         self._directory, self._new_links = directory, set()
         deletion = DeleteBlobs(self.deletions.take_due_ids(context.deleted_blob_ids))

@@ -5,7 +5,7 @@ A gateway is a worker with one site's rights. Its reports are filtered before th
 
 import math
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from itertools import islice
 
 from msgspec.structs import replace
@@ -124,10 +124,10 @@ def restrict_directory(state: ClusterState, directory: link.Directory, site: str
     )
 
 
-def create_round_deadlines(state: ClusterState) -> link.RoundDeadlines:
-    """List the jobs that can still publish an update."""
+def create_round_deadlines(state: ClusterState, jobs: Iterable[Job]) -> link.RoundDeadlines:
+    """List those of the jobs that can still publish an update."""
     order = link.RoundDeadlines({})
-    for job in state.jobs.values():
+    for job in jobs:
         if can_publish(state, job):
             keys = [get_task_key(name, state.tasks[name].id) for name in job.tasks]
             deadline = _create_deadline(state, job)

@@ -441,9 +441,19 @@ class RoundDeadline(Record):
 
 
 class RoundDeadlines(Tagged):
-    """Sent to gateways on every link, and whenever a deadline changes."""
+    """Sent to gateways on every link. Later ones have only the changes."""
 
     deadlines: dict[str, RoundDeadline]  # By get_task_key. An absent task takes no update.
+    removed_keys: list[str] | None = None  # None: `deadlines` is complete.
+
+    def apply_to(self, previous: dict[str, RoundDeadline]) -> dict[str, RoundDeadline]:
+        """Return the complete deadlines, without changing `previous`."""
+        if self.removed_keys is None:
+            return self.deadlines
+        deadlines = previous | self.deadlines
+        for key in self.removed_keys:
+            deadlines.pop(key, None)
+        return deadlines
 
 
 class SumInput(Record):

@@ -95,7 +95,7 @@ class VirtualGateway:
             self.reports.append(link.BoxSent(Resolve(order.lease)))
 
     def _set_deadlines(self, order: link.RoundDeadlines) -> None:
-        self._rule.deadlines = order.deadlines
+        self._rule.deadlines = order.apply_to(self._rule.deadlines)
         self._rule.forget_expired(self._timeline.now)
         tickets = {item.ticket.sum_key: item.ticket for item in self.held.values()}
         for key, ticket in tickets.items():
