@@ -56,7 +56,9 @@ async def test_only_a_short_rounds_model_is_announced(round_seconds, expected_na
     aggregator = RoundAggregator(context, mock.Mock(worker_name="a/0"))
 
     with mock.patch.object(aggregator, "_aggregate_round", return_value=report):
-        aggregator.start_order(mock.Mock(AggregateRound, inputs=inputs, optimizer_state=None))
+        aggregator.start_order(
+            mock.Mock(AggregateRound, inputs=inputs, optimizer_state=None, frozen=None)
+        )
         for _ in range(5):
             await asyncio.sleep(0)
 
@@ -79,7 +81,9 @@ async def test_concurrent_aggregations_fit_the_memory_budget(model_bytes, expect
     with mock.patch.object(aggregator, "_aggregate_round", side_effect=wait_forever) as aggregate:
         for index in range(14):
             inputs = RoundInputs(f"job{index}", index, [], model, [SumInput(model, 0, 1, 1.0, [])])
-            aggregator.start_order(mock.Mock(AggregateRound, inputs=inputs, optimizer_state=model))
+            aggregator.start_order(
+                mock.Mock(AggregateRound, inputs=inputs, optimizer_state=model, frozen=None)
+            )
         await asyncio.sleep(0)
 
     assert aggregate.call_count == expected_count
