@@ -21,4 +21,4 @@ the reference derives every delta, residual and weight itself, and takes only th
 - Seven errors were planted in a copy of the source: no bases for statistics, a negated residual, a residual for statistics, a
   wrong decay in `fedadam`, the trunk's weights in a head's statistics, the same in its metrics, and no clamp of variances. The
   short case missed the last, until the workload had channels that are constant on every box.
-- A split at a random instant met [7.361](open-bugs.md), a known delay with `min_sum_size`. The split now waits until every box trains.
+- A split at a random instant met 7.361, then a known delay with `min_sum_size`. The split now waits until every box trains.

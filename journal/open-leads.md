@@ -22,7 +22,7 @@ The testers, all models, had no time for these. None was repeated with a control
 
 ## Resolved leads
 
-- Reproduced and open: an inherited `min_boxes` (7.362) and tied head tensors (7.368).
+- Reproduced and open: tied head tensors (7.368).
 - Reproduced on real processes, also on 92ef98a, and unchanged:
   - A sandboxed trainer without `network` can bind `127.0.0.1`, but not `localhost` or its host name. The sandbox has no `/etc/hosts`, and promises no network.
   - `task status` of d384105 fails on a task with `best_metric` or `privacy`, and names the key, as in 7.53. It works on a task without later keys, and so does `task list` beside them.

@@ -6,4 +6,4 @@
 - **Fix:** The commit rejects an update that was leased with a `min_updates` below its box's current `min_boxes`. Accepting it under the earlier rule would publish what the site has just forbidden.
 - **Test:** `tests/core/test_raised_min_boxes.py`.
 - **Real run:** The task finishes with the other site's boxes.
-- **Open:** With `min_sum_size`, a change between a sum's reservation and its commit still stalls the task. Dropping the sum revealed the update (7.353), and publishing it broke `min_boxes` (7.358). The file's last test is an expected failure.
+- **With `min_sum_size`:** A change between a sum's reservation and its commit still stalled the task. Dropping the sum revealed the update (7.353), and publishing it broke `min_boxes` (7.358). The sum now counts under the new rule if the online boxes can reach it. Otherwise all of it is rejected, and its boxes do not train that version again, so no second sum of that model differs from it. A round that needs those boxes for its own minimum waits, as in 4.11.

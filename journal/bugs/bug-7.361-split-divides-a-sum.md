@@ -1,7 +1,7 @@
-# 7.361 A split divides the boxes that a sum needs (open)
+# 7.361 A split divides the boxes that a sum needs
 
 - **Found by:** the follow-up tester of 7.354, a model, on real processes.
 - **Symptom:** With `min_sum_size = 2` and `min_updates = 3`, two of a site's three boxes uploaded for a merged job, which was then split. The third trained each group. Both tasks published after about 790 cluster seconds, and after 22 without the split. No acknowledged update was lost.
 - **Cause:** Updates of the merged model and of a group's model cannot share a sum. `is_sum_premature` still defers the first sum for the third box, until the gateway abandons it 600 s past its deadline.
-- **Not fixed:** No fix was built. Sending the sum would leave the third box without partners for good ([4.11](../open-bugs.md)). Revoking it takes it from a sibling that could use it.
-- **Test:** `test_inherited_updates_do_not_wait_for_a_box_that_cannot_join_their_sum` in `tests/core/test_merged_site_rules.py`, an expected failure.
+- **Fix:** A sum of the merged model waits only for another lease from before the split. Without one it is sent, unless the round would then need boxes of the site that are too few for a sum. In that case its updates, which have not left the site, are rejected, and their boxes train each group together with the others. That costs a sibling one lease on those boxes.
+- **Tests:** the first three cases in `tests/core/test_merged_site_rules.py`.

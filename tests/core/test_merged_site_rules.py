@@ -8,10 +8,10 @@ from support.scenario import FAMILY, Scenario
 from lomara.core.commands import ChangeTask, SetSiteRules, SplitJob
 from lomara.core.leases.lifecycle import find_lease, get_answer
 from lomara.protocol.eligibility import is_job_offered
+from lomara.protocol.link import ReserveMembers
 from lomara.protocol.site_api import SiteRules
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="7.361: they wait until they expire")
 def test_inherited_updates_do_not_wait_for_a_box_that_cannot_join_their_sum():
     site = Site(2, "abc")
     for name in "xy":
@@ -22,14 +22,34 @@ def test_inherited_updates_do_not_wait_for_a_box_that_cannot_join_their_sum():
         send_release(site, lease, "uploaded")
 
     site.apply(SplitJob([["x"], ["y"]]))
-    send_release(site, site.grant("c", "x"), "uploaded")
+    later_leases = [site.grant("c", "x")]
     site.advance(60)
 
-    assert not site.is_deferred(leases)
+    [reply] = site.report(ReserveMembers("sum", leases, True, may_defer=True))
+    assert (reply.is_deferred, reply.excluded) == (False, leases)
     assert all(get_answer(site.state, lease) for lease in leases)
+    later_leases += [site.grant(box, "x") for box in "ab"]
+    assert not site.is_deferred(later_leases)
+    site.store_sum(*later_leases)
+    assert site.publish("x") == later_leases
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="7.362: the boxes are ineligible")
+@pytest.mark.parametrize("is_third_box_leased", [False, True])
+def test_inherited_updates_that_the_round_can_use_are_kept(is_third_box_leased):
+    """They wait only for a lease from before the split, which can join them."""
+    site = Site(2, "abc" if is_third_box_leased else "abcd")
+    for name in "xy":
+        site.submit(name, min_updates=3 if is_third_box_leased else 4, **FAMILY)
+    site.compose("x")
+    leases = [site.grant(box, "x") for box in ("abc" if is_third_box_leased else "ab")][:2]
+    for lease in leases:
+        send_release(site, lease, "uploaded")
+
+    site.apply(SplitJob([["x"], ["y"]]))
+
+    assert site.is_deferred(leases) == is_third_box_leased
+
+
 def test_group_has_enough_eligible_boxes_for_its_inherited_min_boxes():
     scenario = Scenario()
     for box in "abc":
@@ -48,7 +68,9 @@ def test_group_has_enough_eligible_boxes_for_its_inherited_min_boxes():
             scenario.upload(scenario.grant(box, "y"))
     scenario.advance(60)
 
-    assert job.sealed_round is not None
+    assert job.sealed_round.box_count >= 3
+    scenario.report(scenario.create_aggregation_report("y"))
+    assert job.spec.min_updates == 1
 
 
 def merge_tenants():

@@ -10,6 +10,7 @@ from lomara.core.commands import ChangeTask
 from lomara.core.leases.lifecycle import find_lease, get_answer
 from lomara.protocol import link
 from lomara.protocol.box import Hello, PrivacyRules, Rejection, Release
+from lomara.protocol.errors import LomaraError
 
 
 @pytest.mark.parametrize("is_reserved", [False, True])
@@ -98,7 +99,6 @@ def test_unreachable_min_boxes_covers_a_reserved_update():
     assert not site.store_sum(*leases).acknowledged or site.get_job().open_round.min_box_count == 20
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="7.318: a reserved update stays")
 def test_other_boxes_publish_after_a_reserved_update_gets_an_unreachable_min_boxes():
     site = Site(2, "abcd")
     site.submit(min_updates=2)
@@ -110,4 +110,10 @@ def test_other_boxes_publish_after_a_reserved_update_gets_an_unreachable_min_box
     site.store_sum(*site.hold_updates("cd"))
     site.advance(60)
 
-    assert site.get_job().sealed_round is not None
+    assert site.get_job().sealed_round.boxes == {"c", "d"}
+    assert all(isinstance(get_answer(site.state, lease), Rejection) for lease in leases)
+    # Another sum of this version with box b would reveal the update of box a.
+    with pytest.raises(LomaraError, match="has contributed"):
+        site.grant("b")
+    site.report(site.create_aggregation_report())
+    site.grant("b")

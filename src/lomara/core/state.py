@@ -311,6 +311,7 @@ class Job(Struct):
     mean_patch_count: float = INITIAL_PATCH_COUNT  # In its boxes' recent downloads.
     frozen_bytes: int = 0  # What a box downloads once, besides download_bytes.
 
+    is_minimum_raised: bool = False  # spec.min_updates is the open round's min_box_count.
     reopening: Reopening | None = None  # The last one.
     # The remaining fields are those of a cluster with several cells.
     revision: int = 0  # Of its last definition.

@@ -58,6 +58,11 @@ def _get_due_time(state: ClusterState, lease: Lease) -> float:
     return 0.0 if job.spec.target_updates else get_end_time(job)
 
 
+def _get_raised_minimum(state: ClusterState, lease: Lease) -> int:
+    """Only the open round accepts the update of a box that needs this minimum."""
+    return get_lease_jobs(state, lease)[0].open_round.min_box_count
+
+
 def _create_lease_limits(state: ClusterState, lease: Lease) -> UpdateLimits:
     specs = [record.spec for record in list_lease_records(state, lease)]
     return create_limits(state, get_lease_jobs(state, lease)[0], specs)
@@ -113,7 +118,7 @@ def _create_terms(state: ClusterState, lease: Lease) -> LeaseTerms:
         is_uplink_fixed=spec.uplink_mbps is not None,
         due_time=_get_due_time(state, lease),
         privacy=privacy,
-        min_updates=spec.min_updates,
+        min_updates=max(spec.min_updates, _get_raised_minimum(state, lease)),
         member_scalars={x.name: list_scalars([x]) for x in specs} if len(specs) > 1 else None,
         patches=list_lease_patches(state, get_lease_jobs(state, lease)[0], lease),
         frozen=_find_lease_frozen(state, lease),
@@ -208,6 +213,7 @@ class GrantWriter:
             terms is None
             or cached_key != key
             or terms.history_id != state.history_id
+            or terms.min_updates < _get_raised_minimum(state, lease)
             or terms.due_time != _get_due_time(state, lease)
             or terms.model != get_blob(state, lease.model_id)
             or (terms.frozen and terms.frozen != _find_lease_frozen(state, lease))

@@ -128,7 +128,7 @@ def _follow_definition(
     state = context.state
     tasks = [state.tasks[name] for name in job.tasks]
     previous_specs = [task.spec for task in tasks]
-    was_cancelled = tasks[0].status == "cancelled"
+    was_cancelled, previous_minimum = tasks[0].status == "cancelled", job.spec.min_updates
     job.revision = definition.revision
     if definition.reopening and definition.reopening.serial > job.open_round.serial:
         _reopen_round(context, job, definition.reopening)
@@ -138,6 +138,8 @@ def _follow_definition(
     if any(map(_is_spec_changed, previous_specs, tasks)):
         job.scalars = list_scalars([task.spec for task in tasks])
         adopt_specs(context, job, previous_specs)
+    elif job.spec.min_updates != previous_minimum:
+        context.observer.on_job_removed(job)
     elif any(spec is not task.spec for spec, task in zip(previous_specs, tasks, strict=True)):
         context.observer.on_weights_changed()
     for task, item in zip(tasks, definition.tasks, strict=True):

@@ -6,10 +6,16 @@ another sum with one of them still refuses this one.
 """
 
 from lomara.core.context import Context
-from lomara.core.leases.lifecycle import find_lease, get_lease_jobs, move_lease
+from lomara.core.leases.lifecycle import (
+    find_lease,
+    get_job_leases,
+    get_lease_jobs,
+    move_lease,
+    revoke_lease,
+)
 from lomara.core.state import ClusterState, Lease
 from lomara.core.tasks.usage import record_upload_bytes
-from lomara.core.updates.commit import enforce_min_boxes
+from lomara.core.updates.min_boxes import enforce_min_boxes
 from lomara.core.updates.unacknowledged import is_sum_premature
 from lomara.protocol.link import MembersReserved, ReserveMembers
 
@@ -30,8 +36,16 @@ def reserve_members(context: Context, worker_name: str, report: ReserveMembers) 
         for lease in reservable.values():
             if lease.upload_worker != worker_name:
                 move_lease(context, lease.id, worker_name)
-        if report.may_defer and _is_deferred(state, list(reservable.values())):
-            return MembersReserved(report.sum_id, [], is_deferred=True)
+        members = list(reservable.values())
+        if report.may_defer and members and not members[0].sum_id:
+            can_grow = _can_grow(state, members)
+            jobs = get_lease_jobs(state, members[0])
+            if any(is_sum_premature(state, job, members, can_grow=can_grow) for job in jobs):
+                if can_grow:
+                    return MembersReserved(report.sum_id, [], is_deferred=True)
+                for lease in members:  # They train again, with the boxes that the round needs.
+                    revoke_lease(context, lease)
+                return MembersReserved(report.sum_id, list(leases))
         for lease in reservable.values():
             if lease.result_state == "claimed":
                 record_upload_bytes(state, lease)
@@ -40,10 +54,20 @@ def reserve_members(context: Context, worker_name: str, report: ReserveMembers) 
     return MembersReserved(report.sum_id, [name for name in leases if name not in reservable])
 
 
-def _is_deferred(state: ClusterState, leases: list[Lease]) -> bool:
-    if not leases or leases[0].sum_id:
-        return False
-    return any(is_sum_premature(state, job, leases) for job in get_lease_jobs(state, leases[0]))
+def _can_grow(state: ClusterState, members: list[Lease]) -> bool:
+    """After a split, only another lease from before it can join a sum of the merged model."""
+    first, member_ids = members[0], {lease.id for lease in members}
+    if first.job in state.jobs:
+        return True
+    site = state.boxes[first.box].site
+    return any(
+        lease.model_id == first.model_id
+        and lease.id not in member_ids
+        and lease.result_state in ("open", "claimed")
+        and state.boxes[lease.box].site == site
+        for job in get_lease_jobs(state, first)
+        for lease in get_job_leases(state, job)
+    )
 
 
 def _is_reservable(state: ClusterState, lease: Lease, report: ReserveMembers) -> bool:

@@ -3,6 +3,8 @@
 import math
 from collections.abc import Iterator
 
+from msgspec.structs import replace
+
 from lomara.core.blobs import add_blob, discard_blobs, is_referenceable, release_blob
 from lomara.core.commands import DelayRound
 from lomara.core.context import Context
@@ -51,6 +53,8 @@ def advance_round(context: Context, job: Job) -> None:
 
     Only the root does either, once every other cell has reported its count of the round.
     """
+    if job.is_minimum_raised or job.open_round.min_box_count > job.spec.min_updates:
+        _follow_round_minimum(context, job)
     state, spec, current = context.state, job.spec, job.open_round
     state.dormant_jobs.discard(job.name)
     review_refused_boxes(context, job)
@@ -88,6 +92,23 @@ def advance_round(context: Context, job: Job) -> None:
             return
     if job.sealed_round is None and job.model_id is not None and can_publish(state, job):
         seal_round(context, job)
+
+
+def _follow_round_minimum(context: Context, job: Job) -> None:
+    """Give the job the min_updates that a contributor's min_boxes imposes on its open round.
+
+    After a split or a change, that site's other boxes would otherwise be ineligible for the round.
+    """
+    state = context.state
+    if job.sealed_round is not None or not state.is_root:
+        return
+    own_minimum = max(state.tasks[name].spec.min_updates for name in job.tasks)
+    min_updates = max(own_minimum, job.open_round.min_box_count)
+    job.is_minimum_raised = min_updates > own_minimum
+    if min_updates != job.spec.min_updates:
+        job.spec = replace(job.spec, min_updates=min_updates)
+        context.observer.on_job_removed(job)  # It derives the eligible boxes from the first spec.
+        refresh_demand(context, job, changed=True)
 
 
 def seal_round(context: Context, job: Job) -> None:

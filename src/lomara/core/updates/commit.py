@@ -11,7 +11,6 @@ from lomara.core.leases.lifecycle import (
     get_answer,
     get_base_version,
     get_lease_jobs,
-    get_lease_tasks,
     revoke_lease,
 )
 from lomara.core.rounds.sealing import advance_round
@@ -29,6 +28,7 @@ from lomara.core.updates.metrics import (
     is_non_finite,
     select_declared_scalars,
 )
+from lomara.core.updates.min_boxes import enforce_min_boxes, refuse_unreachable_sum
 from lomara.protocol.box import Rejection
 from lomara.protocol.gateways import is_gateway_worker
 from lomara.protocol.identifiers import UNASSIGNED_TASK_ID
@@ -81,7 +81,8 @@ def commit_sum(context: Context, report: SumStored) -> SumVerdict:
         return verdict
 
     jobs = get_lease_jobs(state, leases[0])
-    if refused := refuse_empty_updates(context, jobs, report, leases):
+    is_unreachable = refuse_unreachable_sum(context, leases)
+    if refused := leases if is_unreachable else refuse_empty_updates(context, jobs, report, leases):
         answers = (get_answer(state, lease.id) for lease in refused)
         verdict.rejected += (answer for answer in answers if isinstance(answer, Rejection))
         discard_blobs(context, [report.blob])
@@ -96,29 +97,6 @@ def commit_sum(context: Context, report: SumStored) -> SumVerdict:
         advance_round(context, job)
     verdict.acknowledged = list(open_leases)
     return verdict
-
-
-def enforce_min_boxes(context: Context, lease: Lease | None) -> None:
-    """Revoke an open lease whose box has raised min_boxes above the min_updates of its grant.
-
-    A receipt would impose min_boxes on a round that may have too few eligible boxes.
-    With min_sum_size, a reserved update stays: its sum may have left the site, and would differ
-    from the partners' next sum by exactly this update.
-    """
-    state = context.state
-    if lease is None or lease.decision != "open":
-        return
-    box = state.boxes[lease.box]
-    if lease.sum_id and state.gateway_sites.get(box.site, 1) > 1:
-        return
-    rules = box.capacity.privacy
-    if rules and _get_granted_min_updates(state, lease) < rules.min_boxes:
-        revoke_lease(context, lease)
-
-
-def _get_granted_min_updates(state: ClusterState, lease: Lease) -> int:
-    records = (get_lease_record(state, lease, task) for task in get_lease_tasks(state, lease))
-    return max((record.spec.min_updates for record in records), default=0)
 
 
 def _has_origin(lease: Lease, origin: SumOrigin | None) -> bool:

@@ -60,10 +60,13 @@ def _is_job_offered_in_hours(box: Box, job: Job) -> bool:
     return is_job_offered(capacity, job.spec, job.tenants, job.tasks)
 
 
-def is_sum_premature(state: ClusterState, job: Job, leases: Sequence[Lease]) -> bool:
+def is_sum_premature(
+    state: ClusterState, job: Job, leases: Sequence[Lease], *, can_grow: bool
+) -> bool:
     """Whether the round may need further boxes of the site, too few for a sum of their own.
 
     A box trains each version once, so those boxes could never join the sum's members again.
+    Unless the sum can_grow, the result is true only if no other boxes could replace them.
     """
     is_latest = get_base_version(leases[0]) == get_latest_version(state, job)
     if not is_latest or job.sealed_round or job.demand != "train":
@@ -77,7 +80,11 @@ def is_sum_premature(state: ClusterState, job: Job, leases: Sequence[Lease]) -> 
         return False
     site, sizes = state.boxes[leases[0].box].site, state.gateway_sites
     ample_count = 2 * missing_count + sum(sizes.values())
-    own_count = known_count = 0
+    remote = job.open_round.remote
+    remote_count = max(0, remote.available_count - remote.uploaded_count) if remote else 0
+    if (ample_count := ample_count - remote_count) <= 0:
+        return False
+    own_count, known_count = 0, remote_count
     is_own_box_online = False
     online_counts: Counter[str] = Counter()  # Of the other sites.
     offline_counts: Counter[str] = Counter()
@@ -98,6 +105,7 @@ def is_sum_premature(state: ClusterState, job: Job, leases: Sequence[Lease]) -> 
     # Sites that are never online together must not each wait until their updates expire.
     counts = online_counts if is_own_box_online else online_counts + offline_counts
     other_count = sum(count for name, count in counts.items() if count >= sizes.get(name, 1))
+    other_count += remote_count
     min_size, may_be_needed = sizes.get(site, 1), own_count > 0 and missing_count <= known_count
     if (
         min(missing_counts) > 0  # Otherwise a member can publish once the others leave the job.
@@ -106,4 +114,5 @@ def is_sum_premature(state: ClusterState, job: Job, leases: Sequence[Lease]) -> 
     ):
         return True
     # The other boxes suffice unless some vanish, so the sum leaves before its updates expire.
-    return may_be_needed and state.time < min(x.deadline for x in leases) + MAX_HOLD_SECONDS / 2
+    end_time = min(lease.deadline for lease in leases) + MAX_HOLD_SECONDS / 2
+    return can_grow and may_be_needed and state.time < end_time
