@@ -19,6 +19,8 @@ FAMILY = {"merge_family": "chest", "head_tensors": ("head.*",)}
 
 
 class Scenario:
+    site = "site"
+
     def __init__(self):
         self.state = ClusterState(copy_count=2)
         self.context = Context(self.state, StateObserver())
@@ -49,7 +51,7 @@ class Scenario:
         capacity = Capacity(
             2, 4.0, uplink_mbps, 50.0, ("data",), ("trainer",), features=("quantized",)
         )
-        hello = Hello(1, box, "site", capacity, list(running), list(uploaded))
+        hello = Hello(1, box, self.site, capacity, list(running), list(uploaded))
         return self.report(link.BoxJoined(connection, hello))
 
     def submit(self, name="task", trunk_signature="trunk", **keys):

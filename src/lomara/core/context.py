@@ -29,6 +29,8 @@ class Context:
         self.state.dormant_jobs.discard(job.name)
         if self.state.peers:
             self.changed_jobs[job.name] = None
+            if self.state.is_root:
+                job.revision = 0  # Until the command ends, no cell's count is of its definition.
 
     def notify_job_changed(self, job: Job) -> None:
         self.mark_job(job)

@@ -20,8 +20,10 @@ from lomara.core.cells.outbox import broadcast_setting, send_message, send_to_ro
 from lomara.core.cells.state import SiteMove
 from lomara.core.context import Context
 from lomara.core.jobs.demand import refresh_evaluations
+from lomara.core.leases.lifecycle import release_lease
 from lomara.core.state import Box, ClusterState, Task, Version
 from lomara.core.tasks.retention import list_versions
+from lomara.protocol.box import Release
 from lomara.protocol.link import DisconnectBox
 
 
@@ -48,7 +50,8 @@ def export_drained_sites(context: Context) -> None:
     for site, move in list(state.site_moves.items()):
         if move.source == state.cell:
             boxes = context.box_table.get_columns().list_site_boxes(site)
-            if not any(box.leases for box in boxes):
+            leases = (lease for box in boxes for lease in box.leases.values())
+            if not any(lease.running or lease.decision == "open" for lease in leases):
                 _export_site(context, site, move, boxes)
 
 
@@ -59,6 +62,9 @@ def _export_site(context: Context, site: str, move: SiteMove, boxes: list[Box]) 
         if box.worker is not None:
             context.send_to_box(box, DisconnectBox(box.name, box.connection))
             set_offline(context, box, state.time)
+        # Safe without a confirmation: the target's Welcome stops every lease that it lacks.
+        for lease in list(box.leases.values()):
+            release_lease(context, lease, Release(lease.id, "revoked"))
     for worker in [worker for worker in state.workers.values() if worker.info.site == site]:
         end_session(context, worker.info.name)
     state.gateway_sites.pop(site, None)

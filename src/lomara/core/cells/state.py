@@ -43,7 +43,7 @@ class RoundCount(Record):
     refused_count: int = 0  # The further boxes whose updates were refused as empty.
     available_count: int = 0  # The further online boxes that can run the job.
     held_count: int = 0  # The leases that have stopped, and may have an undecided update.
-    uploaded_count: int = 0  # The further boxes with a deliverable update, if an abort is due.
+    uploaded_count: int = 0  # The further boxes with a deliverable update, where that matters.
     delayed_seconds: float = 0.0  # From the round's open_time to its delayed_end_time.
     expects_updates: bool = False
     expects_last_updates: bool = False  # Some that no later round would accept.

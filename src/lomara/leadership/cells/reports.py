@@ -32,8 +32,7 @@ MAX_REPORTED_NORM_COUNT = 64
 @dataclass(slots=True)
 class _Schedule:
     job: Job
-    revision: int = -1
-    delayed_end_time: float = 0.0
+    urgent_values: tuple[object, ...] = ()  # A change of these is reported at once.
     report_time: float = -math.inf
     norm_time: float = -math.inf
 
@@ -72,16 +71,15 @@ class JobReporter:
             job = schedule.job
             spec, current = job.spec, job.open_round
             interval = min(max_interval, spec.round_seconds / REPORTS_PER_ROUND)
+            urgent_values = (job.revision, job.demand, current.delayed_end_time)
             if (
                 state.time >= schedule.report_time + interval
                 or state.time >= current.open_time + spec.round_seconds - interval
-                or (job.revision, current.delayed_end_time)
-                != (schedule.revision, schedule.delayed_end_time)
+                or urgent_values != schedule.urgent_values
                 or spec.target_updates
                 or spec.max_leases
             ):
-                schedule.revision, schedule.report_time = job.revision, state.time
-                schedule.delayed_end_time = current.delayed_end_time
+                schedule.urgent_values, schedule.report_time = urgent_values, state.time
                 yield job
 
     def iterate_due_samples(self) -> Iterator[Job]:
@@ -148,7 +146,10 @@ def _count_round(state: ClusterState, job: Job) -> RoundCount:
     )
     count.empty_counts |= {name: len(boxes) for name, boxes in current.empty_boxes.items() if boxes}
     report_time = state.get_time_after(2 * REPORT_INTERVAL_SECONDS)
-    if abort_seconds and report_time >= current.open_time + abort_seconds:
+    is_abort_near = abort_seconds and report_time >= current.open_time + abort_seconds
+    is_thin = current.box_count < job.spec.min_updates or current.empty_boxes
+    # A gateway with min_sum_size may hold its sum until another cell's updates are uploaded.
+    if is_abort_near or (is_thin and max(state.gateway_sites.values(), default=1) > 1):
         count.uploaded_count = len(find_uploaded_boxes(state, job) - current.boxes)
     if not state.is_root and (job.is_stalled or find_unreadable_inputs(state, job)):
         count.pending_sums = tuple(list_own_sums(state, job))

@@ -67,7 +67,12 @@ def _subtract_count(total: RoundCount, own: RoundCount, duplicate_count: int) ->
         },
         available_count=total.available_count - own.available_count,
         held_count=total.held_count - own.held_count,
+        uploaded_count=total.uploaded_count - own.uploaded_count,
     )
+
+
+def _get_urgent_values(report: JobReport) -> tuple[object, ...]:
+    return report.count.revision, report.count.delayed_seconds, report.count.pending_sums
 
 
 class RootPlanner:
@@ -94,10 +99,7 @@ class RootPlanner:
         view, is_urgent = self._get_view(cell), False
         for name, report in reports.jobs.items():
             previous = view.jobs.get(name)
-            if previous is None or (previous.count.revision, previous.count.delayed_seconds) != (
-                report.count.revision,
-                report.count.delayed_seconds,
-            ):
+            if previous is None or _get_urgent_values(previous) != _get_urgent_values(report):
                 self._reporter.request_report(name)
                 is_urgent = True
             elif job := self._state.jobs.get(name):

@@ -28,7 +28,8 @@ def describe_unreadable_inputs(state: ClusterState, task: Task) -> str:
     inputs = find_unreadable_inputs(state, state.jobs[task.job])
     if not inputs:
         return ""
-    kinds, blobs = list(dict.fromkeys(inputs.values())), [state.blobs[key] for key in inputs]
+    kinds = list(dict.fromkeys(inputs.values()))
+    blobs = [state.blobs[key] for key in inputs if key in state.blobs]  # Others are a cell's sums.
     holders = sorted({node for blob in blobs for node in (*blob.copies, *blob.former_holders)})
     remedies = [_UPLOAD_REMEDIES[kind] for kind in kinds if kind in UPLOADED_KINDS]
     if find_model_version(state, task) is None:
@@ -42,6 +43,8 @@ def describe_unreadable_inputs(state: ClusterState, task: Task) -> str:
             "without that option only lists the loss"
         )
     cause = f"no live node can read its {' or '.join(kinds)}"
+    if len(blobs) < len(inputs):
+        holders = [*holders, "the node of another cell that held it"]
     if not holders:
         return f"{cause}; {', and '.join(remedies)}"
     return (

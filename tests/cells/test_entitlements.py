@@ -1,0 +1,68 @@
+"""The root's division of entitlements and of max_leases."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from lomara.protocol.box import Capacity
+from lomara.scheduling.division import (
+    SAMPLE_SIZE_PER_DATASET,
+    apportion_count,
+    divide_entitlements,
+    sample_fleet,
+)
+from lomara.scheduling.requirements import FleetSnapshot
+from lomara.simulation.virtual.simulator import Simulator
+from lomara.simulation.workload import Scale, load_workload
+from lomara.verification.report import create_report
+
+
+def test_task_of_one_cell_displaces_the_common_task_to_the_others():
+    supplies = np.array([[100.0, 0.0], [100.0, 100.0]])
+
+    slot_counts = divide_entitlements(np.array([80.0, 120.0]), supplies, np.array([100.0, 100.0]))
+
+    assert slot_counts == pytest.approx(np.array([[80, 0], [20, 100]]), abs=1)
+
+
+def test_every_cell_gets_its_part_of_a_small_limit_over_time():
+    weights, max_counts = np.array([5.0, 3.0, 1.0, 1.0]), np.full(4, np.inf)
+
+    counts = np.array([apportion_count(2, weights, max_counts, x / 100) for x in range(100)])
+
+    assert set(counts.sum(axis=1)) == {2}
+    assert counts.mean(axis=0) == pytest.approx([1.0, 0.6, 0.2, 0.2])
+
+
+@pytest.mark.parametrize(
+    ("max_counts", "expected"), [([1, 20, 0], [1, 9, 0]), ([2, 1, 1], [5, 4, 1])]
+)
+def test_limit_goes_to_the_cells_that_can_use_it(max_counts, expected):
+    assert apportion_count(10, np.array([1.0, 1.0, 0.0]), np.array(max_counts), 0.5) == expected
+
+
+def test_sample_has_every_box_of_a_rare_dataset_and_the_weight_of_all():
+    groups = [Capacity(2, 4.0, 0.0, 0.0, (name,), ("trainer",)) for name in ("common", "rare")]
+    indices = np.repeat([0, 1], [50_000, 7])
+    rates = np.random.default_rng(0).uniform(1, 100, len(indices))
+    fleet = FleetSnapshot(0, groups, indices, indices * 0 + 2.0, indices * 0 + 4.0, rates, rates)
+
+    sample = sample_fleet(fleet)
+
+    assert np.bincount(sample.group_indices).tolist() == [SAMPLE_SIZE_PER_DATASET, 7]
+    assert np.bincount(sample.group_indices, sample.weights) == pytest.approx([50_000, 7])
+    assert np.average(sample.uplinks, weights=sample.weights) == pytest.approx(rates.mean(), 0.01)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    ("name", "hold_seconds"), [("hard-scarce-datasets", None), ("family-across-tenants", 30.0)]
+)
+def test_four_cells_keep_every_promise(name, hold_seconds):
+    workload = replace(load_workload(name, Scale()), duration_seconds=900)
+
+    events = Simulator(workload, gateway_hold_seconds=hold_seconds, cell_count=4).run()
+
+    report = create_report(events, include_bound=False)
+    assert [key for key, promise in report.promises.items() if promise.verdict == "broken"] == []
+    assert report.worst_share >= 0.9

@@ -1,0 +1,105 @@
+"""A task's evaluation by a panel whose members are in several cells."""
+
+import pytest
+from support.cells import Cells
+from support.evaluations import (
+    get_result,
+    grant_evaluation,
+    list_pending,
+    run_evaluation_lease,
+    send_evaluation,
+)
+
+from lomara.core import commands
+from lomara.core.evaluations.panels import count_panel_boxes
+from lomara.core.tasks.retention import find_best_version
+from lomara.protocol import link
+
+
+@pytest.fixture
+def cells():
+    return Cells()
+
+
+def evaluate_pending(cells, get_loss, *skipped_cells):
+    """Run every pending evaluation. get_loss takes a cell's number and a version's."""
+    cells.advance(1)
+    for cell in cells.cells:
+        for box, numbers in {} if cell in skipped_cells else list_pending(cell).items():
+            for number in numbers:
+                run_evaluation_lease(cell, box, get_loss(cell.number, number), version=number)
+    cells.advance(1)
+
+
+def count_members(cells):
+    return count_panel_boxes(cells.root.state, cells.root.state.tasks["task"])
+
+
+@pytest.mark.parametrize("box_count", [1, 3, 5, 9, 12])
+def test_panel_has_its_size_and_every_site_first(cells, box_count):
+    cells.submit(evaluation_box_count=box_count)
+
+    evaluate_pending(cells, lambda cell, number: 1.0)
+
+    counts = count_members(cells)
+    assert (sum(counts.values()), len(counts)) == (min(box_count, 9), min(box_count, 3))
+    assert max(counts.values()) - min(counts.values()) <= 1
+    assert get_result(cells.root.state.tasks["task"].versions[0]) == (1.0, min(box_count, 9))
+
+
+def test_task_that_only_evaluates_finishes_with_the_mean_of_all_cells(cells):
+    cells.submit(evaluation_box_count=6, max_versions=0)
+
+    evaluate_pending(cells, lambda cell, number: float(cell))
+
+    assert get_result(cells.root.state.tasks["task"].versions[0]) == (1.0, 6)
+    assert [cell.state.tasks["task"].status for cell in cells.cells] == ["finished"] * 3
+    assert count_members(cells) == {"site0": 2, "site1": 2, "site2": 2}
+
+
+def test_other_cells_replace_the_members_of_an_offline_cell(cells):
+    cells.submit(evaluation_box_count=6)
+    cells.advance(1)
+    for box in "def":
+        cells.first.report(link.BoxLeft(box, 1, 0.0))
+
+    cells.advance(31)
+    cells.advance(1)
+
+    assert count_members(cells) == {"site0": 3, "site2": 3}
+
+
+def test_slow_cell_decides_the_best_version_and_keeps_its_model(cells):
+    """The root's boxes prefer each later version, and the mean of all prefers version 1."""
+
+    def get_loss(cell, number):
+        return 10.0 * abs(number - 1) if cell == 2 else 5.0 - number
+
+    cells.submit(evaluation_box_count=3, best_metric="loss", retain_versions=1)
+    for _ in range(3):
+        evaluate_pending(cells, get_loss, cells.second)
+        cells.root.train("a")
+        cells.publish()
+    task = cells.root.state.tasks["task"]
+    assert all(version.model_id for version in task.versions)
+
+    for _ in range(2):
+        evaluate_pending(cells, get_loss)
+
+    assert find_best_version(task).number == 1
+    assert [version.number for version in task.versions if version.model_id] == [1, 3]
+    assert [version.evaluation_count for version in task.versions] == [3] * 4
+
+
+def test_no_mean_mixes_the_results_of_two_settings(cells):
+    cells.submit(evaluation_box_count=3)
+    cells.advance(1)
+    [box], [own_box] = list_pending(cells.first), list_pending(cells.root)
+    lease = grant_evaluation(cells.first, box)
+
+    cells.root.apply(commands.UpdateTask("task", {"config": {"rate": 2}}))
+    run_evaluation_lease(cells.root, own_box, 1.0)
+    send_evaluation(cells.first, lease, 100.0)
+    cells.exchange()
+
+    assert get_result(cells.root.state.tasks["task"].versions[0]) == (1.0, 1)
