@@ -6,10 +6,9 @@ from collections.abc import Collection
 from lomara.core.cells.messages import ResultsCommitted
 from lomara.core.context import Context
 from lomara.core.evaluations.strata import (
-    can_evaluate,
     find_evaluators,
     get_panel_size,
-    is_available,
+    list_unavailable_members,
     select_members,
 )
 from lomara.core.state import BoxResult, ClusterState, Panel, Task, Version
@@ -75,17 +74,20 @@ def list_lacking_members(state: ClusterState, task: Task, version: Version) -> l
     A box of a site with min_sum_size evaluates a version only once, and with enough others: the
     difference of two means that share boxes could reveal one.
     """
-    panel, sizes, lacking = task.panel, _get_min_sum_sizes(state, task), {}
-    for name, site in panel.list_all_members().items():
-        result = version.results.get(name)
-        is_pooled = sizes.get(site, 1) > 1
-        if result is None:
-            is_lacking = not (is_pooled and version.has_deleted_results)
-        else:
-            is_repeatable = not is_pooled and task.spec.max_versions != 0
-            is_lacking = is_repeatable and result.revision != panel.revision
-        if is_lacking:
-            lacking[name] = site
+    panel, sizes, results = task.panel, _get_min_sum_sizes(state, task), version.results
+    members, is_repeatable = panel.list_all_members(), task.spec.max_versions != 0
+    names = [
+        name
+        for name in members
+        if name not in results or (is_repeatable and results[name].revision != panel.revision)
+    ]
+    if not names or max(sizes.values(), default=1) == 1:
+        return names
+    lacking = {
+        name: members[name]
+        for name in names
+        if sizes.get(members[name], 1) == 1 or not (name in results or version.has_deleted_results)
+    }
     counts = Counter(lacking.values())
     return [x for x, site in lacking.items() if counts[site] >= sizes.get(site, 1)]
 
@@ -104,22 +106,10 @@ def list_missing_boxes(state: ClusterState, task: Task, version: Version) -> lis
     return names
 
 
-def _list_unavailable_members(
-    state: ClusterState, task: Task, failed_boxes: Collection[str]
-) -> list[str]:
-    return [
-        name
-        for name in task.panel.members
-        if (box := state.boxes.get(name)) is None
-        or not can_evaluate(task, box)
-        or not is_available(state, task, box, failed_boxes)
-    ]
-
-
 def refresh_panel(context: Context, task: Task, failed_boxes: Collection[str]) -> None:
     """Fill the panel, replace its unavailable members, and admit the sites that have joined."""
-    state, panel = context.state, task.panel
-    unavailable = _list_unavailable_members(state, task, failed_boxes)
+    state, panel, columns = context.state, task.panel, context.box_table.get_columns()
+    unavailable = list_unavailable_members(state, task, columns, failed_boxes)
     interval = max(MIN_SELECTION_SECONDS, SELECTION_SECONDS_PER_BOX * len(state.boxes))
     size = get_panel_size(state, task)
     is_complete = len(panel.members) >= size and not unavailable
@@ -128,14 +118,13 @@ def refresh_panel(context: Context, task: Task, failed_boxes: Collection[str]) -
     is_due = panel.selection_time <= state.get_time_after(-interval)
     if is_due or panel.box_count != size or panel.supply is None:
         best_results = next((version.results for version in list_candidates(task)), {})
-        columns = context.box_table.get_columns()
         members, panel.supply = select_members(state, task, columns, failed_boxes, best_results)
         panel.has_changed |= members != panel.members
         panel.members, panel.box_count = members, size
         panel.selection_time, panel.fleet_size = state.time, len(state.boxes)
         is_short = len(members) < panel.box_count
         panel.awaits_paused_site = is_short and bool(find_evaluators(task, columns)[1].any())
-        unavailable = _list_unavailable_members(state, task, failed_boxes)
+        unavailable = list_unavailable_members(state, task, columns, failed_boxes)
     panel.has_changed |= unavailable != panel.unavailable_members
     panel.unavailable_members = unavailable
 

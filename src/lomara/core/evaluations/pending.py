@@ -4,6 +4,8 @@ A review derives this from the panels and the committed results. Whatever loses 
 review finds it missing, and its evaluation is leased again.
 """
 
+from functools import cache, partial
+
 from lomara.core.cells.panels import divide_panel, send_panel_part
 from lomara.core.context import Context
 from lomara.core.evaluations.means import can_be_leased, review_means
@@ -106,6 +108,7 @@ def _review_task(context: Context, job: Job, task: Task) -> int:
     # A cell with a quota of 0 awaits no member, unless the root has yet to divide the panel.
     is_empty = not panel.members and (panel.box_count > 0 or not any(panel.quotas.values()))
     awaits_members = is_empty or panel.awaits_paused_site or is_replacement_due(task)
+    is_ready = cache(partial(_is_ready, state, task))
     for number in sorted(task.open_evaluations):
         version = get_version(task, number)
         box_names = review_means(context, task, version, _list_awaited_boxes(state, task, version))
@@ -121,7 +124,7 @@ def _review_task(context: Context, job: Job, task: Task) -> int:
         missing_count += len(box_names) + len(held)
         unleased = [x for x in box_names if not _is_leased(state, job, x, task, number)]
         is_readable = version.model_id not in state.unreadable_blob_ids
-        pending[number] = [x for x in unleased if is_readable and _is_ready(state, task, x)]
+        pending[number] = [x for x in unleased if is_readable and is_ready(x)]
         if not pending[number] and len(unleased) == len(box_names) and not held:
             blocked_numbers.append(number)
     optional_numbers = [number for number in pending if number not in required_numbers]

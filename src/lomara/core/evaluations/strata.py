@@ -5,6 +5,7 @@ import heapq
 from collections.abc import Collection, Mapping
 from dataclasses import dataclass, field
 from functools import cached_property
+from itertools import compress
 from typing import NamedTuple
 
 import numpy as np
@@ -15,6 +16,7 @@ from lomara.core.evaluations.state import PanelSupply
 from lomara.core.state import Box, ClusterState, Task
 from lomara.protocol.box import Capacity
 from lomara.protocol.eligibility import is_job_offered
+from lomara.protocol.tasks import TaskSpec
 from lomara.protocol.values import BYTES_PER_MEGABIT
 
 # Real seconds. A member is not replaced during a reconnection, or its gateway's restart.
@@ -74,11 +76,10 @@ def _count_finished_boxes(state: ClusterState, task: Task) -> int:
 
 def can_evaluate(task: Task, box: Box) -> bool:
     """Whether the box's declared capacity and its site's rules admit the task."""
-    return _is_task_admitted(task, box.capacity)
+    return _is_task_admitted(task.spec, box.capacity)
 
 
-def _is_task_admitted(task: Task, capacity: Capacity) -> bool:
-    spec = task.spec
+def _is_task_admitted(spec: TaskSpec, capacity: Capacity) -> bool:
     return (
         capacity.compute_units >= spec.compute_units
         and capacity.uplink_mbps >= (spec.uplink_mbps or 0.0)
@@ -88,12 +89,22 @@ def _is_task_admitted(task: Task, capacity: Capacity) -> bool:
 
 def find_evaluators(task: Task, columns: BoxColumns) -> tuple[NDArray[np.bool_], NDArray[np.bool_]]:
     """Return masks of the boxes that can_evaluate, and of those that could after a site's pause."""
-    classes, class_indexes = columns.class_indexes, columns.rows["class_index"]
-    is_admitted = np.array([_is_task_admitted(task, item.capacity) for item in classes], bool)
-    is_paused = np.array([item.is_paused for item in classes], bool)[class_indexes]
-    has_uplink = columns.rows["uplink_mbps"] >= (task.spec.uplink_mbps or 0.0)
-    is_admitted = is_admitted[class_indexes] & has_uplink
+    rows = columns.rows
+    admissions = np.array(columns.list_admissions(task.spec, _is_task_admitted), bool)
+    has_uplink = rows["uplink_mbps"] >= (task.spec.uplink_mbps or 0.0)
+    is_admitted, is_paused = admissions[rows["class_index"]] & has_uplink, rows["is_paused"]
     return is_admitted & ~is_paused, is_admitted & is_paused
+
+
+def list_unavailable_members(
+    state: ClusterState, task: Task, columns: BoxColumns, failed_boxes: Collection[str]
+) -> list[str]:
+    """Return the members that are removed, cannot evaluate or are not available."""
+    members = columns.select_boxes(task.panel.members)
+    is_ready = find_evaluators(task, members)[0]
+    is_ready &= _find_available_boxes(state, task, members, failed_boxes)
+    available = set(compress(members.row_indexes, is_ready.tolist()))
+    return [name for name in task.panel.members if name not in available]
 
 
 def _is_connected(state: ClusterState, task: Task, box: Box) -> bool:
@@ -104,16 +115,6 @@ def _is_connected(state: ClusterState, task: Task, box: Box) -> bool:
     if state.gateway_sites.get(box.site, 1) == 1:
         timeout = min(timeout, task.spec.round_seconds)
     return box.name in task.panel.members and state.time < box.offline_time + timeout
-
-
-def is_available(state: ClusterState, task: Task, box: Box, failed_boxes: Collection[str]) -> bool:
-    """Whether a result can be expected of a box that can_evaluate."""
-    return (
-        box.name not in failed_boxes
-        and box.name not in task.panel.boxes_without_metric
-        and box.capacity.downlink_mbps > _compute_min_downlink(task)
-        and _is_connected(state, task, box)
-    )
 
 
 def _compute_min_downlink(task: Task) -> float:
@@ -130,13 +131,16 @@ def hash_name(task: Task, name: str) -> bytes:
 def _find_available_boxes(
     state: ClusterState, task: Task, columns: BoxColumns, failed_boxes: Collection[str]
 ) -> NDArray[np.bool_]:
-    """Return is_available for each row. Only the boxes that the task names need a call."""
-    rows = columns.rows
-    mask: NDArray[np.bool_] = rows["downlink_mbps"] > _compute_min_downlink(task)
-    mask &= rows["is_online"]
-    for name in (*task.panel.members, *task.panel.boxes_without_metric, *failed_boxes):
-        if box := state.boxes.get(name):
-            mask[columns.row_indexes[name]] = is_available(state, task, box, failed_boxes)
+    """Return whether a result can be expected of each box, provided that it can_evaluate."""
+    is_connected = columns.rows["is_online"].copy()
+    for index in np.flatnonzero(~is_connected).tolist():
+        if (box := columns.boxes[index]).name in task.panel.members:
+            is_connected[index] = _is_connected(state, task, box)
+    mask: NDArray[np.bool_] = is_connected & (
+        columns.rows["downlink_mbps"] > _compute_min_downlink(task)
+    )
+    for name in columns.row_indexes.keys() & {*task.panel.boxes_without_metric, *failed_boxes}:
+        mask[columns.row_indexes[name]] = False
     return mask
 
 
