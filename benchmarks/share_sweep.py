@@ -2,6 +2,7 @@
 
 python benchmarks/share_sweep.py --seeds 1000-1199
 python benchmarks/share_sweep.py --seeds 100-104 --variants
+python benchmarks/share_sweep.py --seeds 1000-1049 --training-factor 4
 python benchmarks/share_sweep.py hard-late-arrivals hard-synchronous
 """
 
@@ -11,11 +12,15 @@ import statistics
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from itertools import product
+from pathlib import Path
 
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 
+import msgspec
 from consortium_variants import VARIANTS, create_variant
+from msgspec.structs import replace
 
+from lomara.protocol.link import GrantLeases, Order
 from lomara.simulation.virtual.generator import generate_workload
 from lomara.simulation.virtual.simulator import Simulator
 from lomara.simulation.virtual.solo import simulate_alone
@@ -24,23 +29,51 @@ from lomara.verification.report import Report, create_report
 from lomara.verification.share import PROMISED_SHARE
 
 
+class MisdeclaredSimulator(Simulator):
+    """The first tenant's tasks train for training_factor times their train_seconds."""
+
+    def __init__(self, workload: Workload, training_factor: float) -> None:
+        super().__init__(workload)
+        self._tenant, self._training_factor = workload.tenants[0].name, training_factor
+
+    def _deliver(self, order: Order) -> None:
+        if isinstance(order, GrantLeases) and order.terms.tenants == [self._tenant]:
+            seconds = order.terms.train_seconds * self._training_factor
+            order = replace(order, terms=replace(order.terms, train_seconds=seconds))
+        super()._deliver(order)
+
+
 def create_workloads(arguments: argparse.Namespace) -> dict[str, Workload]:
     workloads = {name: load_workload(name) for name in arguments.workloads}
     if not arguments.seeds:
         return workloads
     first, last = map(int, arguments.seeds.split("-"))
     seeds = range(first, last + 1)
-    if arguments.variants:
-        pairs = product(VARIANTS, seeds)
+    if arguments.variants is not None:
+        pairs = product(arguments.variants or VARIANTS, seeds)
         return workloads | {f"{name}:{seed}": create_variant(name, seed) for name, seed in pairs}
     return workloads | {
         str(seed): generate_workload(seed, is_extreme=arguments.extreme) for seed in seeds
     }
 
 
-def simulate_workload(workload: Workload) -> Report:
-    events, simulate = Simulator(workload).run(), partial(simulate_alone, workload)
-    return create_report(events, include_bound=False, simulate_alone=simulate)
+def simulate_workload(arguments: argparse.Namespace, workload: Workload) -> Report:
+    if arguments.without_suspension:
+        classes = tuple(replace(item, max_suspended_leases=0) for item in workload.fleet.classes)
+        workload = replace(workload, fleet=replace(workload.fleet, classes=classes))
+    if arguments.training_factor == 1:
+        simulate = None if arguments.skip_solo_runs else partial(simulate_alone, workload)
+        return create_report(
+            Simulator(workload).run(), include_bound=False, simulate_alone=simulate
+        )
+    events = MisdeclaredSimulator(workload, arguments.training_factor).run()
+    report = create_report(events, include_bound=False)
+    names = [task.name for task in workload.tasks if task.tenant != workload.tenants[0].name]
+    report.tasks = {name: task for name, task in report.tasks.items() if name in names}
+    for key in ("worst_share", "worst_useful_share"):
+        shares = (getattr(task, key) for task in report.tasks.values())
+        setattr(report, key, min((share for share in shares if share is not None), default=None))
+    return report
 
 
 def format_row(name: str, report: Report) -> str:
@@ -56,7 +89,8 @@ def format_row(name: str, report: Report) -> str:
     ]
     return (
         f"{name:<28}{report.box_count:>6}{report.worst_share or 0:>7.3f}"
-        f"{report.worst_useful_share or 0:>7.3f}  {worst_task:<18}"
+        f"{report.worst_useful_share or 0:>7.3f}{report.updates_per_hour or 0:>10.0f}"
+        f"  {worst_task:<18}"
         f"{f'{versions[0]}-{versions[-1]}':>8}{excluded_count:>9}  " + ", ".join(broken)
     )
 
@@ -67,18 +101,38 @@ def main() -> None:
     parser.add_argument("--seeds", help="An inclusive range A-B of generated workloads.")
     kinds = parser.add_mutually_exclusive_group()
     kinds.add_argument("--extreme", action="store_true", help="Generate extreme workloads.")
-    kinds.add_argument("--variants", action="store_true", help="Vary the consortium instead.")
+    kinds.add_argument(
+        "--variants", nargs="*", choices=VARIANTS, help="Vary the consortium instead."
+    )
+    parser.add_argument("--without-suspension", action="store_true", help="On every box.")
+    parser.add_argument(
+        "--training-factor",
+        type=float,
+        default=1.0,
+        help="The first tenant's real over its declared train_seconds. Only the others are judged.",
+    )
+    parser.add_argument("--skip-solo-runs", action="store_true", help="Classify no miss.")
+    parser.add_argument("--output", type=Path, help="Write the reports, by workload, as JSON.")
     parser.add_argument("--processes", type=int, default=os.cpu_count())
     arguments = parser.parse_args()
     workloads = create_workloads(arguments)
 
-    print(f"{'workload':<28} boxes  share useful  worst task        versions excluded  broken")
+    print(
+        f"{'workload':<28} boxes  share useful updates/h"
+        "  worst task        versions excluded  broken"
+    )
     reports = []
     with ProcessPoolExecutor(arguments.processes) as executor:
-        results = executor.map(simulate_workload, workloads.values())
+        results = executor.map(partial(simulate_workload, arguments), workloads.values())
         for name, report in zip(workloads, results, strict=True):
             print(format_row(name, report), flush=True)
             reports.append(report)
+    if arguments.output:
+        arguments.output.write_bytes(
+            msgspec.json.encode(dict(zip(workloads, reports, strict=True)))
+        )
+    rates = [report.updates_per_hour for report in reports if report.updates_per_hour]
+    print(f"updates_per_hour: geometric mean {statistics.geometric_mean(rates or [1]):.0f}")
     tasks = [task for report in reports for task in report.tasks.values()]
     for (unit, items), key in product(
         (("workload", reports), ("task", tasks)), ("worst_share", "worst_useful_share")

@@ -7,7 +7,7 @@ and "Proof" that the journal shows two cases that no rule can tell apart, or a b
 | ID | Symptom | xfail test | Fix tried |
 | --- | --- | --- | --- |
 | K1 | Generated workloads miss the share | `scheduling/test_known_misses.py::test_workload_keeps_the_share` | Yes |
-| K2 | Synchronous tasks miss the share | `scheduling/test_known_misses.py::test_synchronous_consortium_keeps_no_task_far_behind`, `test_workload_keeps_the_share` | Yes |
+| K2 | Synchronous tasks miss the share | `scheduling/test_synchronous_share.py::test_staggered_tasks_keep_their_shares`, `scheduling/test_known_misses.py::test_synchronous_consortium_keeps_no_task_far_behind`, `test_workload_keeps_the_share` | Yes |
 | K3 | Slow boxes cost the share | `scheduling/test_known_misses.py::test_workload_keeps_the_share` | Yes |
 | K4 | Boxes without suspension cost the share | `scheduling/test_known_misses.py::test_workload_keeps_the_share` | Yes |
 | K13 | A saturated leader costs the share, on 68 machines | None | No |
@@ -22,11 +22,9 @@ and "Proof" that the journal shows two cases that no rule can tell apart, or a b
 | 7.89 | Rounds exceed `target_updates` | `scheduling/test_share.py::test_max_leases_keeps_rounds_near_target_updates` | Yes |
 | 7.122 | A hung dataset stops bundles | `agent/test_file_faults.py::test_bundle_trains_while_another_dataset_hangs` | On paper |
 | 7.133 | `target_updates` costs a share | `scheduling/test_early_seals.py::test_surplus_of_a_task_with_target_updates_yields_to_another_share` | Yes |
+| 7.291 | Changes of a task cost its share | `scheduling/test_aborts.py::test_changes_that_discard_little_of_the_fleets_time_are_repaid` | Yes |
 | 7.262 | `abort_seconds` costs versions or the share | `scheduling/test_aborts.py::test_box_without_suspension_waits_for_the_start_of_an_aborted_round`, `test_task_whose_leases_nearly_fill_abort_seconds_keeps_its_share` | Yes, for the share |
 | 7.274 | Suspensions cost the share at `max_leases` | `scheduling/test_known_misses.py::test_workload_keeps_the_share` | Yes |
-| 7.291 | Changes of a task cost its share | `scheduling/test_aborts.py::test_changes_that_discard_little_of_the_fleets_time_are_repaid` | Yes |
 | 7.325 | A restore is refused after a downgrade | `deployment/test_restore_sequences.py::test_restore_accepts_current_records_after_a_downgrade` | Yes |
 | 7.345 | A moved box's lease waits | `gateway/test_held_updates.py::test_grant_of_a_later_version_releases_the_boxs_rejected_update` | No |
 | 7.346 | A bundle's slow first import starves its task | `scheduling/test_slow_imports.py::test_sandboxed_bundle_finishes_its_first_import_beside_another` | On paper |
-| 7.369 | A hung trainer gets ever longer leases | `scheduling/test_slow_imports.py::test_task_publishes_in_every_window_beside_a_hung_trainer` | Yes |
-| 7.380 | An understated task on a minority of the boxes keeps a later one off them; an overstated one costs a synchronous task its share | `scheduling/test_understated_training.py::test_new_task_keeps_its_share_if_an_understated_task_has_a_minority_of_boxes`, `test_tasks_keep_their_shares_with_an_overstated_task` | Yes, for the understated task (reverted) |

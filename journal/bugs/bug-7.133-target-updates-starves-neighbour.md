@@ -14,3 +14,7 @@ Of 100 seeded workloads, which served for tuning, the task missed in 7 and now d
 
 **The neighbour's.** It is owed all of its boxes all the time, and its leases take about one round, so [fast boxes idle](bug-K1-generated-workloads.md#boxes-that-are-faster-than-declared). Alone on the 10 boxes it gets 0.866, under a bound of 0.877.
 Beside the task it is owed a little less, and gets 0.871 under a bound of 0.913. About a third of the 100 workloads miss like this, and 5 have a bound under 0.90. Neither the rule above nor [ending delayed rounds sooner](bug-7.89-target-updates-round-size.md) changed the 10 boxes' result enough.
+
+## Later
+
+With [training times for each box and task](../training-times.md) the 10 boxes still miss, also without `target_updates`: 0.884 without the key, 0.871 with it, and 0.866 for the neighbour alone. On three other seeds the key cost the neighbour 0.010 to 0.022, and it got about what it gets alone. The remedy is a longer lease on a fast box.

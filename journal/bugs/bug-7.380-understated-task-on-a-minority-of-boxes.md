@@ -1,4 +1,4 @@
-# 7.380 An understated task on a minority of the boxes keeps a later task off them (open; its fix was reverted)
+# 7.380 An understated task on a minority of the boxes keeps a later task off them
 
 **Finder.** The follow-up tester of 7.367, a model.
 
@@ -75,3 +75,7 @@ Splits, resubmission, state saved by the release, and slow sites on real process
 **Tests.** `test_new_task_keeps_its_share_if_one_of_two_understated_tasks_has_two_boxes` and
 `test_new_task_keeps_its_share_after_a_failover_during_an_understated_tasks_first_reports` fail with b088b60 and pass without it.
 Six cases that the fix had passed are now expected failures. The test of its per-job slowdowns was removed with that field.
+
+## Later
+
+Both are fixed by [training times for each box and task](../training-times.md). The overstated task's own 0.67 is a bound: it is owed its boxes all the time, and a round of 300 s has one lease of 200 s.

@@ -1,9 +1,5 @@
 """The passes over all jobs or boxes are spaced or divided, and still reach every one."""
 
-import random
-from statistics import median_low
-
-import pytest
 from msgspec.structs import replace
 from support.leader import Leader
 
@@ -13,7 +9,7 @@ from lomara.leadership.gateways import create_round_deadlines
 from lomara.protocol import link
 from lomara.protocol.tasks import ModelInfo
 from lomara.protocol.values import Blob
-from lomara.scheduling import planner, policy
+from lomara.scheduling import planner
 
 
 def submit_tasks(leader, names):
@@ -100,22 +96,6 @@ def test_end_of_one_of_many_tasks_does_not_stop_the_grants(monkeypatch):
     assert "task0" not in job_planner.slot_counts
     run_plans(leader, 0.25, 400)
     assert len(job_planner.supply_table.supplies) == 20
-
-
-@pytest.mark.parametrize("seed", range(20))
-def test_common_slowdown_is_the_low_median_of_the_online_boxes(seed):
-    generator, leader = random.Random(seed), Leader()
-    for index in range(generator.randint(1, 8)):
-        leader.join_box(f"box{index}")
-    scheduler = leader.controller.scheduler
-    for box in scheduler.fleet.indexed_boxes:
-        box.slowdown = generator.uniform(0.5, 2.5)
-        scheduler.fleet.record_slowdown(box)
-    median = median_low(box.slowdown for box in scheduler.fleet.indexed_boxes)
-
-    slowdown = scheduler.fleet.find_common_slowdown(scheduler.jobs["task"])
-
-    assert slowdown == (median if median > policy.UNMEASURED_MARGIN else None)
 
 
 def test_gateway_gets_only_changed_deadlines_and_a_changed_job_at_once():

@@ -91,6 +91,7 @@ def test_workload_keeps_the_share(name):
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="K2")
 def test_synchronous_consortium_keeps_no_task_far_behind():
-    """The task with the longest leases gets about half of its share."""
-    events = Simulator(create_synchronous_consortium(110, 1800)).run()
-    assert create_report(events, include_bound=False).worst_share >= 0.7
+    """On some seeds, a task with long leases gets about half of its share."""
+    for seed in (103, 106, 110):
+        events = Simulator(create_synchronous_consortium(seed, 1800)).run()
+        assert create_report(events, include_bound=False).worst_share >= 0.7

@@ -132,19 +132,21 @@ def test_sandboxed_bundle_finishes_its_first_import_beside_another():
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize(
-    "has_timings",
-    [
-        False,
-        pytest.param(
-            True, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="7.369")
-        ),
-    ],
-)
+@pytest.mark.parametrize("has_timings", [False, True])
 def test_task_publishes_in_every_window_beside_a_hung_trainer(has_timings):
     scenario = ImportScenario(0, has_timings)
     scenario.hung_datasets.add("y")
     scenario.submit_tasks("xy")
 
-    for _ in range(5):
-        assert scenario.count_new_versions(600)[0] > 0
+    assert scenario.count_new_versions(600)[0] > 0  # Meanwhile y's failures lengthen its backoff.
+    for _ in range(4):
+        assert scenario.count_new_versions(600)[0] >= 0.9 * 600 / 5
+
+
+@pytest.mark.slow
+def test_trainer_that_needs_far_longer_than_declared_publishes_while_no_other_task_waits():
+    scenario = ImportScenario(0, has_timings=True)
+    scenario.submit_tasks("x")
+    scenario.train_seconds = 400
+
+    assert scenario.count_new_versions(2400)[0] >= 3

@@ -10,8 +10,6 @@ from lomara.simulation.workload import Dataset, WorkloadEvent
 from lomara.verification.report import create_report
 
 TRAIN_SECONDS = 200
-MINORITY_MISS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="7.380")
-OVERSTATED_MISS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="7.380: overstated")
 
 
 class FixedDurationSimulator(Simulator):
@@ -36,7 +34,7 @@ def test_new_task_keeps_its_share_beside_an_understated_task(declared_seconds):
     assert simulator.controller.explain_share("task").window_share >= 0.9
 
 
-@pytest.mark.parametrize("declared_seconds", [TRAIN_SECONDS, pytest.param(30, marks=MINORITY_MISS)])
+@pytest.mark.parametrize("declared_seconds", [TRAIN_SECONDS, 30])
 def test_new_task_keeps_its_share_if_an_understated_task_has_a_minority_of_boxes(declared_seconds):
     keys = {"round_seconds": 300, "min_updates": 3}
     tasks = [
@@ -59,10 +57,10 @@ def test_new_task_keeps_its_share_if_an_understated_task_has_a_minority_of_boxes
         (1, 700, 100, 1.0),
         (2, None, 30, 1.0),
         (2, None, 100, 1.0),
-        pytest.param(1, 700, 30, 0.4, marks=MINORITY_MISS),
+        (1, 700, 30, 0.4),
         (1, 700, 100, 0.4),
-        pytest.param(2, None, 30, 0.4, marks=MINORITY_MISS),
-        pytest.param(2, None, 100, 0.4, marks=MINORITY_MISS),
+        (2, None, 30, 0.4),
+        (2, None, 100, 0.4),
     ],
 )
 def test_synchronous_task_keeps_its_share_after_cancelled_or_several_understated_tasks(
@@ -85,7 +83,6 @@ def test_synchronous_task_keeps_its_share_after_cancelled_or_several_understated
 
 
 @pytest.mark.slow
-@MINORITY_MISS
 def test_synchronous_task_keeps_its_share_if_it_arrives_before_an_understated_task_reports():
     keys = {"round_seconds": 300, "min_updates": 3}
     later = {"train_seconds": TRAIN_SECONDS, "start_seconds": 100, "max_staleness": 0}
@@ -102,7 +99,6 @@ def test_synchronous_task_keeps_its_share_if_it_arrives_before_an_understated_ta
     assert create_report(events, include_bound=False).tasks["task"].worst_share >= 0.9
 
 
-@MINORITY_MISS
 @pytest.mark.parametrize("box_count", [8, 5])
 def test_new_task_keeps_its_share_of_a_small_fleet_beside_an_understated_task(box_count):
     """The understated task has 3 of 8 boxes, or 2 of 5."""
@@ -119,11 +115,9 @@ def test_new_task_keeps_its_share_of_a_small_fleet_beside_an_understated_task(bo
     assert create_report(events, include_bound=False).tasks["task"].worst_share >= 0.9
 
 
-@pytest.mark.parametrize("task_name", ["other", "task"])
-@pytest.mark.parametrize(
-    "declared_seconds", [TRAIN_SECONDS, pytest.param(850, marks=OVERSTATED_MISS)]
-)
-def test_tasks_keep_their_shares_with_an_overstated_task(declared_seconds, task_name):
+@pytest.mark.parametrize(("declared_seconds", "min_own_share"), [(TRAIN_SECONDS, 0.9), (850, 0.66)])
+def test_overstated_training_costs_only_its_own_task(declared_seconds, min_own_share):
+    """With 850 s it is owed its boxes all the time, but a round of 300 s has one lease of 200 s."""
     keys = {"round_seconds": 300, "min_updates": 3}
     later = {"train_seconds": TRAIN_SECONDS, "start_seconds": 800, "max_staleness": 0}
     tasks = [
@@ -134,7 +128,9 @@ def test_tasks_keep_their_shares_with_an_overstated_task(declared_seconds, task_
     datasets = (*workload.datasets, Dataset("part", box_fraction=0.4))
     events = FixedDurationSimulator(replace(workload, datasets=datasets)).run()
 
-    assert create_report(events, include_bound=False).tasks[task_name].worst_share >= 0.9
+    reports = create_report(events, include_bound=False).tasks
+    assert reports["task"].worst_share >= 0.9
+    assert reports["other"].worst_share >= min_own_share
 
 
 def test_new_task_keeps_its_share_if_one_of_two_understated_tasks_has_two_boxes():

@@ -67,7 +67,7 @@ class Dispatcher:
         """Run the set of leases with the greatest value that lets every held lease finish."""
         if (empty := _get_capacity(box)) is None:
             return []
-        if box.limit_expiry_time < now or box.speed_expiry_time < now:
+        if box.limit_expiry_time < now or box.speed_expiry_time < now or box.time_expiry_time < now:
             expire_estimates(box, now)
         packing, held, challengers = _pack_held_leases(box, empty, now)
         if excess := [work for work in held if is_excess(work)]:

@@ -10,6 +10,7 @@ from lomara.scheduling import policy
 from lomara.scheduling.fleet import BoxState
 from lomara.scheduling.lag import count_slots, count_spare_slots
 from lomara.scheduling.ledger import WINDOW_SECONDS
+from lomara.scheduling.overruns import is_overrun
 from lomara.scheduling.packing import Packing, can_wait
 from lomara.scheduling.work import Work, compute_last_time
 
@@ -64,6 +65,8 @@ class Displacement(Struct):
                 continue
             previous = packing.works
             losers = [work for work in default.works if work not in packing.works]
+            if is_starving:
+                losers = [work for work in losers if not self._is_overrun(work)]
             if packing.value > default.value or (is_starving and all(map(is_above_floor, losers))):
                 is_urgent = challenger.held or lag > policy.FLOOR_LAG_SECONDS
                 margin = policy.ESTIMATE_TOLERANCE if is_urgent else policy.SAFE_MARGIN
@@ -86,6 +89,9 @@ class Displacement(Struct):
             for work in default.works:
                 options[0][0].job.conflicts.update(work.job.job.tasks)
         return self._backfill(next((w for w in challengers if w.held), challengers[0])), []
+
+    def _is_overrun(self, work: Work) -> bool:
+        return work.held is not None and is_overrun(self.box, work.held, self.now)
 
     def _can_run(
         self, packing: Packing, margin: float, revoked: tuple[Work, ...] = (), reserve: float = 0.0
@@ -118,6 +124,8 @@ class Displacement(Struct):
             for work in losers
             if work.held and work.held.lease.train
         ]
+        if overruns := [work for work in losers if self._is_overrun(work)]:
+            return overruns
         revoked, cost, job = [], 0.0, challenger.job
         excess_lag = max(job.lag_seconds * job.lag_factor - policy.FLOOR_LAG_SECONDS, 0.0)
         min_share = max(policy.TARGET_SHARE - excess_lag / WINDOW_SECONDS, policy.MIN_VICTIM_SHARE)
@@ -126,6 +134,9 @@ class Displacement(Struct):
             left_seconds = work.estimate_seconds(uplink_mbps)
             if left_seconds < policy.HORIZON_SECONDS or not is_above_floor(work):
                 return []  # A lease that ends soon is worth the wait.
+            shortfall = job.ledger.get_max_shortfall(now, policy.TARGET_SHARE, left_seconds)
+            if shortfall + job.unit_slot_count * left_seconds < 0:
+                return []  # The challenger's surplus covers the wait.
             start_time, is_pending = now - lost_seconds, work.job.is_pending
             share = ledger.get_worst_share(lost, start_time, now, is_pending=is_pending)
             if share < min_share:

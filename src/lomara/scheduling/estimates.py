@@ -1,20 +1,21 @@
-"""Estimates of each job's real training time, and of each box's real speed and uplink."""
+"""Estimates of a lease's duration, and what the scheduler learns when a lease ends."""
 
 import math
 
 from lomara.core.jobs.quantization import count_upload_bytes
 from lomara.protocol.box import Release
 from lomara.scheduling import policy
-from lomara.scheduling.fleet import BoxState, Fleet, HeldLease
+from lomara.scheduling.fleet import BoxState, BoxTime, HeldLease
 from lomara.scheduling.jobs import JobState
 from lomara.scheduling.ledger import WINDOW_SECONDS
 from lomara.scheduling.requirements import MEGABITS_PER_BYTE
+from lomara.scheduling.speeds import estimate_train_seconds, expire_speeds, record_training
 
 
 def estimate_fixed_seconds(box: BoxState, job: JobState, work_fraction: float) -> float:
     """Return the time of the download and the training, which no uplink slice changes."""
     download_seconds = job.downloads.estimate_seconds(box.box.name, box.capacity.downlink_mbps)
-    return download_seconds + job.train_seconds * box.slowdown * work_fraction
+    return download_seconds + estimate_train_seconds(box, job) * work_fraction
 
 
 def estimate_evaluation_seconds(box: BoxState, job: JobState) -> float:
@@ -22,15 +23,6 @@ def estimate_evaluation_seconds(box: BoxState, job: JobState) -> float:
     if job.evaluation_seconds is None:
         return estimate_fixed_seconds(box, job, 1.0)
     return job.evaluation_seconds
-
-
-def correct_common_slowdown(job: JobState, fleet: Fleet) -> None:
-    """Make a new job's estimate for its median box equal its declared train_seconds.
-
-    If most boxes appear slow, the tasks that measured them have understated their train_seconds.
-    """
-    if slowdown := fleet.find_common_slowdown(job):
-        job.train_seconds /= slowdown
 
 
 def count_megabits(held: HeldLease, start: float, end: float, max_rate: float) -> float:
@@ -50,7 +42,9 @@ def record_grant(job: JobState, seconds: float) -> None:
     job.squared_seconds += (seconds * seconds - job.squared_seconds) * step
 
 
-def record_release(box: BoxState, held: HeldLease, release: Release, now: float) -> None:
+def record_release(
+    box: BoxState, held: HeldLease, release: Release, now: float, box_count: int
+) -> None:
     """Learn from a lease that was uploaded, or that expired, whose timings are lower bounds.
 
     A stall looks like a slow box, and an estimate can prevent the lease that would correct it.
@@ -71,11 +65,12 @@ def record_release(box: BoxState, held: HeldLease, release: Release, now: float)
             train_seconds = run_seconds * (1 - megabits / allowed)
             train_seconds -= estimate_fixed_seconds(box, job, 0.0)
     train_seconds /= lease.work_fraction
+    is_lower_bound = not (is_complete or upload_seconds)
     if train_seconds >= policy.MIN_MEASURED_SECONDS and (
-        is_complete or upload_seconds or train_seconds > job.train_seconds * box.slowdown
+        not is_lower_bound or train_seconds > estimate_train_seconds(box, job)
     ):
-        _record_training(box, job, train_seconds)
-        box.speed_expiry_time = now + run_seconds * policy.ESTIMATE_GROWTH**2
+        expiry_time = now + run_seconds * policy.ESTIMATE_GROWTH**2
+        record_training(box, job, BoxTime(train_seconds, is_lower_bound, expiry_time), box_count)
     has_failed = held.restart_seconds or lease.extension_seconds  # Its link was not the cause.
     if upload_seconds < policy.MIN_MEASURED_SECONDS or has_failed:
         return
@@ -101,12 +96,7 @@ def record_slow_import(job: JobState, box_name: str, run_seconds: float) -> None
 def expire_estimates(box: BoxState, now: float) -> None:
     if box.limit_expiry_time < now:
         box.uplink_limit = box.limit_expiry_time = math.inf
-    if box.speed_expiry_time < now and box.slowdown > 1 and not box.leases:
-        forget_speed(box)
-
-
-def forget_speed(box: BoxState) -> None:
-    box.slowdown, box.is_speed_measured = 1.0, False
+    expire_speeds(box, now)
 
 
 def record_failure(box: BoxState, job_name: str, now: float) -> None:
@@ -114,21 +104,3 @@ def record_failure(box: BoxState, job_name: str, now: float) -> None:
     count, _ = box.failures.get(job_name, (0, 0.0))
     delay = min(policy.FIRST_BACKOFF_SECONDS * 2.0 ** min(count, 16), policy.MAX_BACKOFF_SECONDS)
     box.failures[job_name] = (count + 1, now + delay)
-
-
-def _record_training(box: BoxState, job: JobState, seconds: float) -> None:
-    """Explain the time as the job's median time multiplied by the box's slowdown.
-
-    Fast boxes report first, so the declared time keeps its weight until the box's own slowdown
-    is known. Each report moves the job's time by a bounded factor, whatever the box claims.
-    """
-    if job.train_seconds < policy.MIN_MEASURED_SECONDS:
-        job.train_seconds = policy.MIN_MEASURED_SECONDS
-    ratio = seconds / (job.train_seconds * box.slowdown)
-    if box.is_speed_measured:
-        job.measurement_count += 1
-        step = 1 / min(job.measurement_count + 2, policy.HISTORY_LENGTH)
-        job.train_seconds *= min(max(ratio, 0.25), 4.0) ** step
-        ratio = math.sqrt(ratio)
-    box.slowdown = min(max(box.slowdown * ratio, 0.01), 100.0)
-    box.is_speed_measured = True

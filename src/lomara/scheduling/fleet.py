@@ -17,6 +17,7 @@ from lomara.scheduling import policy
 from lomara.scheduling.drf import FloatArray
 from lomara.scheduling.jobs import JobState
 from lomara.scheduling.requirements import FleetSnapshot
+from lomara.scheduling.training_time import TrainingTime
 
 # A census reads every box, so it is reused for this long for each 100 boxes.
 CENSUS_SECONDS_PER_100_BOXES = 0.05
@@ -63,6 +64,14 @@ class BoxGroup:
         self.lease_count = min(capacity.slot_count, sum(offered))  # The most on one box.
 
 
+class BoxTime(Struct, gc=False, array_like=True):
+    """One job's measured training time on one box."""
+
+    seconds: float  # For all of the local work.
+    is_lower_bound: bool  # The lease expired before its training ended.
+    expiry_time: float
+
+
 class BoxState(Struct, eq=False):
     box: Box
     index: int
@@ -74,7 +83,9 @@ class BoxState(Struct, eq=False):
     interrupted_leases: dict[str, HeldLease] = {}
     failures: dict[str, tuple[int, float]] = {}  # By job name: the streak, and when to retry.
     slowdown: float = 1.0  # Its training time over that of the median box.
-    is_speed_measured: bool = False
+    is_speed_measured: bool = False  # Two jobs have confirmed `slowdown`.
+    times: dict[TrainingTime, BoxTime] = {}  # Those that `slowdown` does not explain, oldest first.
+    time_expiry_time: float = math.inf  # The earliest in `times`.
     uplink_limit: float = math.inf  # The measured rate of an upload that was below its slice.
     speed_expiry_time: float = math.inf
     slow_upload_count: int = 0  # In a row.
@@ -130,7 +141,10 @@ def _create_census(boxes: list[BoxState], jobs: Sequence[JobState], now: float) 
         for name in box.failures
         if name in job_indexes and box.group.offered[job_indexes[name]]
     )
-    slowdowns = (max(x.slowdown, x.capacity.uplink_mbps / x.uplink_limit) for x in online_boxes)
+    slowdowns = [max(x.slowdown, x.capacity.uplink_mbps / x.uplink_limit) for x in online_boxes]
+    for box in [box for box in online_boxes if box.times and not box.is_speed_measured]:
+        for key, item in box.times.items():
+            slowdowns.append(item.seconds / max(key.seconds, policy.MIN_MEASURED_SECONDS))
     return Census(now, kinds, failing_counts, max(slowdowns, default=1.0))
 
 
@@ -147,7 +161,6 @@ class Fleet:
         self._snapshots: dict[bool, FleetSnapshot] = {}  # The last ones, by include_offline.
         self._rows = array("d")  # For each box: is_online, its group's index, uplink and downlink.
         self._census: Census | None = None
-        self._slow_boxes: set[BoxState] = set()  # At least those beyond UNMEASURED_MARGIN.
 
     def set_jobs(self, jobs: Sequence[JobState]) -> None:
         self.jobs, self.offering_counts = jobs, np.zeros(len(jobs))
@@ -181,28 +194,7 @@ class Fleet:
         self._rows[4 * state.index : 4 * state.index + 4] = self._rows[-4:]
         del self.indexed_boxes[-1], self._rows[-4:]
         self._snapshots.clear()
-        self._slow_boxes.discard(state)
         return state
-
-    def record_slowdown(self, box: BoxState) -> None:
-        """Call after box.slowdown may have risen."""
-        if box.slowdown > policy.UNMEASURED_MARGIN:
-            self._slow_boxes.add(box)
-        else:
-            self._slow_boxes.discard(box)
-
-    def find_common_slowdown(self, job: JobState) -> float | None:
-        """Return the low median of the job's online boxes, if it exceeds UNMEASURED_MARGIN."""
-        if not self._slow_boxes:
-            return None
-        groups = {x for x in self._groups.values() if job.requirements.is_offered_by(x.capacity)}
-        box_count = sum(group.online_count for group in groups)
-        if 2 * len(self._slow_boxes) <= box_count:
-            return None
-        boxes = (box for box in self._slow_boxes if box.is_online and box.group in groups)
-        slowdowns = sorted(x.slowdown for x in boxes if x.slowdown > policy.UNMEASURED_MARGIN)
-        index = (box_count - 1) // 2 - (box_count - len(slowdowns))
-        return slowdowns[index] if index >= 0 else None
 
     def take_census(self, now: float) -> Census:
         max_age_seconds = len(self.boxes) // 100 * CENSUS_SECONDS_PER_100_BOXES

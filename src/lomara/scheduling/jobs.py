@@ -16,6 +16,7 @@ from lomara.scheduling.downloads import DownloadEstimates
 from lomara.scheduling.ledger import WINDOW_SECONDS, Ledger
 from lomara.scheduling.requirements import MEGABITS_PER_BYTE, Requirements
 from lomara.scheduling.supply import Supply
+from lomara.scheduling.training_time import TrainingTime
 
 
 class JobState:
@@ -75,11 +76,11 @@ class JobState:
         self._partner_count = 0  # See _count_sum_partners.
 
         # Estimates.
-        self.train_seconds = spec.train_seconds  # On the median box.
+        self.training_time = TrainingTime(spec.train_seconds)
         self.lease_seconds = 0.0  # The mean that recent grants were planned to take.
         self.squared_seconds = 0.0  # The mean of their squares.
         self.duration_factor = 1.0  # The time that its leases took, over the planned time.
-        self.grant_count = self.measurement_count = 0
+        self.grant_count = 0
         self.failure_count = 0  # Since the last acknowledged update.
         self.failed_boxes: set[str] = set()  # Those of failure_count.
         self.backoff_boxes: set[str] = set()  # Those that may have the job in their `failures`.
@@ -180,6 +181,11 @@ class JobState:
         self.finish_time = due_time + later_round_count * spec.round_seconds - margin
         delay = 0.0 if later_round_count else due_time - self.open_time - spec.round_seconds
         self.max_delay_seconds = max((MAX_ROUND_FACTOR - 1) * spec.round_seconds - delay, 0.0)
+
+    @property
+    def train_seconds(self) -> float:
+        """The estimate for the median box."""
+        return self.training_time.seconds
 
     @property
     def accepts_lease(self) -> bool:

@@ -17,9 +17,11 @@ from lomara.scheduling.fleet import BoxState, Fleet, HeldLease
 from lomara.scheduling.jobs import JobState
 from lomara.scheduling.lag import update_lag, update_limits
 from lomara.scheduling.ledger import WINDOW_SECONDS
+from lomara.scheduling.overruns import is_overrun
 from lomara.scheduling.planner import Planner, compute_task_weights
 from lomara.scheduling.preferences import record_participation
 from lomara.scheduling.queue import BoxQueue
+from lomara.scheduling.training_time import TrainingTime
 
 # Bounds the decisions that the end of one lease causes.
 _MAX_URGENT_BOX_COUNT = 16
@@ -164,8 +166,7 @@ class SchedulingObserver(StateObserver):
         if (held := box.leases.pop(lease.id, None)) is None:
             return
         if release is not None and lease.train and reason in ("uploaded", "expired"):
-            estimates.record_release(box, held, release, time)
-            self.fleet.record_slowdown(box)
+            estimates.record_release(box, held, release, time, len(self.fleet.boxes))
         if release is not None:
             held.job.downloads.record_release(lease, release)
             held.job.record_upload_size(lease, release)
@@ -178,6 +179,9 @@ class SchedulingObserver(StateObserver):
             record_run_time(box, held, reason == "evaluated", time)
         was_suspended = lease.suspended or lease.suspended_seconds
         is_void = reason == "revoked" or (reason == "expired" and was_suspended)
+        if is_void and is_overrun(box, held, time):  # It is not repaid, nor repeated at once.
+            is_void = False
+            self._record_failure(box, lease)
         if lease.start_time >= job.open_time:
             planned = held.planned_seconds * job.duration_factor * lease.slot_count
             job.started_seconds += seconds * (reason in ("uploaded", "evaluated")) - planned
@@ -246,7 +250,6 @@ class SchedulingObserver(StateObserver):
         state = self.jobs.get(job.name)
         if state is None:
             state = self.jobs[job.name] = JobState(job, now)
-            estimates.correct_common_slowdown(state, self.fleet)
             self._inherit(state)
         is_pending = all(tasks[name].status == "running" for name in job.tasks)
         if is_pending != state.is_pending:
@@ -307,18 +310,20 @@ class SchedulingObserver(StateObserver):
             parts = self.divide_among_tasks(parent.job.tasks)
             job.ledger.load(parent.ledger.save(now, sum(parts[name] for name in tasks)))
             job.is_pending, job.pending_since = True, parent.pending_since
-            job.train_seconds, job.lag_seconds = parent.train_seconds, parent.lag_seconds
-            if _get_declared_seconds(job) < _get_declared_seconds(parent):
-                job.train_seconds *= _get_declared_seconds(job) / _get_declared_seconds(parent)
+            job.lag_seconds = parent.lag_seconds
             job.totals, job.discard_times = job.ledger.get_totals(now), parent.discard_times
         if parent and parent.job is job.job:
             job.downloads = parent.downloads
-            self._reset_estimates(parent, job)
+        if parent and (is_child or parent.job is job.job):
+            job.training_time = _inherit_training_time(parent, job)
 
-    def _reset_estimates(self, previous: JobState, job: JobState) -> None:
-        """A new train_seconds replaces the job's estimate, and the slowdowns relative to it."""
-        if job.job.spec.train_seconds != previous.requirements.spec.train_seconds:
-            job.train_seconds = job.job.spec.train_seconds
-            for box in self.fleet.indexed_boxes:
-                if box.is_speed_measured and job.requirements.is_offered_by(box.capacity):
-                    estimates.forget_speed(box)
+
+def _inherit_training_time(parent: JobState, job: JobState) -> TrainingTime:
+    """A new train_seconds replaces what was learned, and a split scales it."""
+    declared_seconds = _get_declared_seconds(job)
+    if parent.job is job.job:
+        is_changed = declared_seconds != parent.requirements.spec.train_seconds
+        return job.training_time if is_changed else parent.training_time
+    if declared_seconds < (parent_seconds := _get_declared_seconds(parent)):
+        return TrainingTime(parent.train_seconds * declared_seconds / parent_seconds)
+    return TrainingTime(parent.train_seconds)

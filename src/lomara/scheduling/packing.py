@@ -97,7 +97,8 @@ def can_wait(
         w.job.may_seal_early and w.job.projected_lag > 0 for w in waiting
     ):
         return False
-    factor = factor if box.is_speed_measured else policy.UNMEASURED_MARGIN
+    if not (box.is_speed_measured or box.times):
+        factor = policy.UNMEASURED_MARGIN
     rate_limit = min(empty.uplink_mbps, box.uplink_limit)
     seconds = sum(w.estimate_seconds(rate_limit) for w in works + waiting) * max(factor, margin)
     if all(now + seconds < work.deadline for work in waiting):

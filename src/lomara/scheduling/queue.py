@@ -12,6 +12,7 @@ from lomara.scheduling.fleet import BoxState, Fleet
 from lomara.scheduling.jobs import JobState
 from lomara.scheduling.lag import FLOOR_PRIORITY
 from lomara.scheduling.last_starts import is_last_start
+from lomara.scheduling.speeds import estimate_train_seconds
 
 # One step of a search examines this many boxes.
 _STEP_BOX_COUNT = 200
@@ -182,7 +183,7 @@ def _may_displace(box: BoxState, jobs: Sequence[JobState], now: float) -> bool:
             if job.projected_lag <= policy.FLOOR_LAG_SECONDS or job.priority <= starving_limit:
                 return False
         elif job.is_open and box.is_available(job):
-            seconds = job.train_seconds * box.slowdown * job.job.spec.min_work_fraction
+            seconds = estimate_train_seconds(box, job) * job.job.spec.min_work_fraction
             if now + seconds < job.finish_time or job.is_round_late(now):
                 return True
         elif (own := box.leases.get(job.job.leases.get(box.box.name, ""))) and not own.uplink_mbps:

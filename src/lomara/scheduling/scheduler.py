@@ -3,6 +3,7 @@
 import math
 from collections import Counter
 from collections.abc import Callable, Iterator
+from itertools import islice
 
 import msgspec
 
@@ -11,6 +12,7 @@ from lomara.scheduling import lag, policy
 from lomara.scheduling.contention import update_contention
 from lomara.scheduling.delays import plan_delays
 from lomara.scheduling.dispatch import Decision, Dispatcher
+from lomara.scheduling.fleet import BoxTime
 from lomara.scheduling.idle_slots import list_upcoming_jobs
 from lomara.scheduling.jobs import JobState
 from lomara.scheduling.last_starts import list_last_start_jobs
@@ -19,6 +21,7 @@ from lomara.scheduling.observer import SchedulingObserver
 from lomara.scheduling.planner import list_claims
 from lomara.scheduling.preferences import Preferences
 from lomara.scheduling.scan_timer import ScanTimer
+from lomara.scheduling.training_time import SavedTrainingTime
 
 FORMAT_VERSION = 1
 # Lags are updated this often, and DRF and the preferences every SAMPLE_SECONDS.
@@ -30,6 +33,8 @@ MAX_ADDITION_SECONDS = 1.0
 MAX_IDLE_VISIT_COUNT = 100
 # Real seconds for which an idle fleet waits for a merged model.
 MAX_COMPOSITION_WAIT_SECONDS = 5.0
+# Bounds a snapshot. A replica that starts from one measures the other times again.
+MAX_SAVED_TIME_COUNT = 50_000
 
 
 class SavedJob(msgspec.Struct, array_like=True):
@@ -45,6 +50,8 @@ class SavedScheduler(msgspec.Struct):
     lags: dict[str, tuple[float, float]] = {}  # Each job's lag_seconds and started_seconds.
     slowdowns: list[float] = []  # In the order of the state's boxes. 0: not measured.
     speed_expiry_times: list[float] = []  # In the same order.
+    training_times: dict[str, SavedTrainingTime] = {}  # By job name.
+    box_times: list[tuple[str, str, BoxTime]] = []  # With the names of the box and the job.
 
 
 class Scheduler(SchedulingObserver):
@@ -77,9 +84,18 @@ class Scheduler(SchedulingObserver):
             ledger = job.ledger.save(now)
             saved.jobs[name] = SavedJob(ledger, job.train_seconds)
             saved.lags[name] = (job.lag_seconds, job.started_seconds)
+            saved.training_times[name] = job.training_time.save()
+        saved.box_times = list(islice(self._iterate_box_times(), MAX_SAVED_TIME_COUNT))
         saved.slowdowns = [b.slowdown * b.is_speed_measured for b in self.fleet.boxes.values()]
         saved.speed_expiry_times = [box.speed_expiry_time for box in self.fleet.boxes.values()]
         return msgspec.msgpack.encode(saved)
+
+    def _iterate_box_times(self) -> Iterator[tuple[str, str, BoxTime]]:
+        job_names = {job.training_time: name for name, job in self.jobs.items()}
+        for box_name, box in self.fleet.boxes.items():
+            for key, item in box.times.items():
+                if key in job_names:
+                    yield box_name, job_names[key], item
 
     def _load(self, saved: SavedScheduler) -> None:
         if saved.format_version != FORMAT_VERSION:
@@ -89,13 +105,18 @@ class Scheduler(SchedulingObserver):
         for box, slowdown, expiry_time in zip(boxes, saved.slowdowns, times, strict=False):
             box.slowdown, box.is_speed_measured = slowdown or 1.0, slowdown > 0
             box.speed_expiry_time = expiry_time
-            self.fleet.record_slowdown(box)
         for name, item in saved.jobs.items():
             job = self.jobs[name]
             job.ledger.load(item.ledger)
             job.totals = job.ledger.get_totals(self.state.time)
-            job.train_seconds = item.train_seconds
+            job.training_time.seconds = item.train_seconds
+            if name in saved.training_times:
+                job.training_time.load(saved.training_times[name])
             job.lag_seconds, job.started_seconds = saved.lags.get(name, (0.0, job.started_seconds))
+        for box_name, job_name, box_time in saved.box_times:
+            box = self.fleet.boxes[box_name]
+            box.times[self.jobs[job_name].training_time] = box_time
+            box.time_expiry_time = min(box.time_expiry_time, box_time.expiry_time)
 
     def plan(self) -> Iterator[Decision]:
         """Yield the decisions that are due. The caller applies each one before it resumes."""

@@ -15,6 +15,7 @@ from lomara.scheduling.estimates import (
 )
 from lomara.scheduling.fleet import BoxState, HeldLease
 from lomara.scheduling.jobs import JobState
+from lomara.scheduling.speeds import estimate_train_seconds, is_measured
 
 
 class Work(Struct, gc=False, eq=False):
@@ -166,10 +167,10 @@ def create_remainder(box: BoxState, held: HeldLease, now: float) -> Work:
 
 def _fit_work(box: BoxState, job: JobState, uplink_mbps: float, seconds: float) -> float:
     """Return the fraction of the local work that ends within `seconds`."""
-    margin = policy.TIME_MARGIN if box.is_speed_measured else policy.UNMEASURED_MARGIN
+    margin = policy.TIME_MARGIN if is_measured(box, job) else policy.UNMEASURED_MARGIN
     seconds = seconds / policy.TIME_MARGIN - estimate_fixed_seconds(box, job, 0.0)
     seconds -= job.get_upload_megabits(box.box.name) / uplink_mbps
-    return seconds / (job.train_seconds * box.slowdown * margin + 1e-9)
+    return seconds / (estimate_train_seconds(box, job) * margin + 1e-9)
 
 
 def estimate_shared_seconds(box: BoxState, job: JobState) -> float:

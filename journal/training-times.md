@@ -1,0 +1,57 @@
+# Training times for each box and task
+
+## Problem
+
+A lease's training time was its task's median times one slowdown for the box, and a first report was divided by the task's
+*declared* time. So one task's error became a property of the box. A later task got 0.40 to 0.60 beside a task that was
+wrong by 4 to 7 times (bug 7.380), and a hung trainer lengthened every task's leases. Two corrections after the
+fact had each moved the miss to other workloads.
+
+## Options
+
+| Option | Outcome |
+| --- | --- |
+| A matrix of boxes by tasks | Not built. 60 million entries at 300,000 boxes and 200 tasks, and each task would lose a lease on each slow box. |
+| Correct the median from the first reports | Rejected on paper. Fast boxes report first: with a sigma of 0.3, the first of 200 has 0.45 of the median. |
+| Own times, and a slowdown only once two tasks agree | Every case of 7.380 passed. `all-synchronous` had a mean worst share of 0.715 on 8 seeds, against 0.797. |
+| The same, and a first report within 1.6 times the declaration sets the slowdown | 0.807. But an error of 1.5 times would stay in the box. |
+| **The same, but read against that task's present median** | Chosen. 0.725. A wrong declaration leaves the box as soon as the median corrects it. |
+
+**Wrong guess:** that those three means differed by the quality of the estimates, and then by a task's selection of fast
+boxes. On the seed with the largest difference, 0.86 against 0.44, the last two designs had the same mean error of the
+estimates: 7% at 100 s, 1.5% at 200 s, and none from 400 s. The short window began at 993 s. That workload is chaotic,
+and 8 seeds resolve about 0.04.
+
+The median is the value nearest to the declaration within two standard deviations of the median's rank, with unfinished and
+expired leases ranked last. A truthful task therefore keeps exactly its declared time. Its histogram has bins of 1%.
+
+A box keeps only the times that its slowdown does not explain within 2%. The fleet keeps about 600,000, at least two on each
+box, and a snapshot at most 50,000.
+
+## Hung trainers
+
+Separate estimates alone bounded a hung task's leases at 600 s, but it still held two thirds of a box that cannot suspend.
+A fixed limit on leases had already failed, because it stops a trainer that is merely slow. The limit is now the task's own
+share: beyond it, a starving task revokes a lease that has run 3 times as long as the task's finished ones.
+
+- Without a backoff, the hung task took the idle slot again at once, and the other published 2 versions in 44 s instead of 8.
+- Without an allowance for `slow_import`, imports of 60 s were revoked at 42 s forever.
+- With separate estimates, two tasks with slow imports revoked each other's leases although one had 2.5 times its share. A job whose surplus covers the wait now revokes nothing.
+
+## Repeated changes
+
+The least shares over 20 seeds, which served for tuning. The first task is changed 4 times, or every 20 to 100 s without end.
+
+| Rule | 4 changes: the task | 4 changes: the others | Without end: the others |
+| --- | --- | --- | --- |
+| **Repay up to 5% of a window, then charge** | 0.860, and 18 keep 0.90 | 0.933 | 0.937 |
+| Repay all, and count at most 16 s of its lag | 0.862, and 17 | 0.930 | 0.928 |
+| Likewise, 24 s | 0.862, and 19 | 0.927 | 0.920 |
+
+The limit on the lag was built and reverted. The seed that it gained was lost again with the next change of the estimates,
+and it moves more of the cost to the others. The present rule already leaves them their shares.
+
+## Tests that one seed decided
+
+Three staggered synchronous tasks kept the share on their test's seed, but on only 3 of 12 seeds, with a mean of 0.866.
+They now keep it on 2, with a mean of 0.859, and the test takes all 12.
