@@ -62,7 +62,9 @@ It transfers the preallocated part of the last segment too, up to 64 MB of zeros
 ## Checks
 
 `test_cold_start_enumeration.py` stops a model of Raft at each step of demotions, returns and cancellations, with 3 and 5 coordinators, and tries every
-combination of conditions; with three, also every earlier image of the old disk. The absent member runs and votes. `test_demotion.py` uses real members.
+combination of conditions; with three, also every earlier image of the old disk. The absent member runs and votes. It fails if any of the three safeguards above is removed from `groups.py`.
+`test_demotion.py` uses real members, of 3.4.16 and 3.5.30. Without the copy, its stale member and an old disk lose a confirmed write.
+The first form of that test paused the member and passed either way: on resuming, it probably read its removal from its socket buffers.
 
 Three whole nodes on three cores of a busy machine, without boxes; one node paused, so that each request to it times out. The demotion showed in the status after 35 s.
 The time is from the signal to a survivor until a task submission is answered, three runs each:
@@ -72,6 +74,9 @@ The time is from the signal to a survivor until a task submission is answered, t
 | Stops cleanly and starts | 8.2 to 8.5 |
 | Is killed and starts | 7.8 to 7.9 |
 | The same, with an empty disk | 7.9 to 8.3 |
+
+Under load, with 40 boxes, eight tasks, `native` updates of 0.5 MB and the third node killed, the next receipt came 5.8, 6.0 and 6.6 s after the signal of a clean stop, and 2.9, 3.5 and 4.4 s
+after a kill. That run had 3,545 receipts, and each update counted exactly once.
 
 Those logs were short. Reading a full 64 MB segment of an idle cluster's 189,000 entries added 4.1 s, and adds 1.6 s since only the last hard state is parsed.
 Rewriting it for a copy takes 3.5 s. The `repair` scenario of the independent check had 3,237 receipts and 1,020 versions through four demotions and eight restarts, and no violation.
