@@ -6,6 +6,7 @@ import pytest
 from support.three_sites import BOX_NAMES, create_spec, run_three_sites, wait_for_steps
 from support.waiting import wait_until
 
+from lomara.cli.task import _describe_task
 from lomara.protocol.errors import LomaraError
 
 pytestmark = pytest.mark.slow
@@ -44,6 +45,7 @@ def test_mean_is_unbiased_and_integers_and_statistics_are_exact(client):
     assert set(tensors["norm.running_var"]) == {4.75}
     assert set(tensors["count"]) == {4}
     info = client.get_task("mean").info
+    assert "at bits_per_parameter=0.25" in _describe_task(client.get_task("mean"))["update size"]
     assert SIZE / 32 < info.update_bytes < SIZE / 32 + 5000
     assert max(get_upload_bytes(client, "mean").values()) < 1.2 * SIZE / 32
 
@@ -53,6 +55,7 @@ def test_default_rate_of_a_small_round_is_accurate(client):
 
     wait_for_steps(client, "small")
 
+    assert client.get_task("small").info.bits_per_parameter == 4
     np.testing.assert_allclose(client.pull_model("small", 1).to_numpy()["weight"], 3, atol=0.05)
 
 

@@ -99,6 +99,8 @@ class UnansweredUpdates:
         update = self._updates.pop(lease_id, None)
         if update is not None:
             update.removed.set()
+            if update.lease is not None:
+                update.lease.drop_update()
             if update.waiter is not None:
                 update.waiter.cancel()
         return update

@@ -180,6 +180,10 @@ class Lease:
             self._timer = self._schedule_expiry()
         self.report_extension()
 
+    def drop_update(self) -> None:
+        """Free the update's bytes now. A reference cycle can keep this object for long."""
+        self._upload = None
+
     async def wait_for_answer(self) -> Receipt | Rejection | None:
         """Return a worker's answer to the uploaded update, or None if none can give one."""
         if self._upload is None:

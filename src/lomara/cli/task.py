@@ -110,6 +110,12 @@ def show_task(
         print_fields(_describe_task(detail))
 
 
+def _describe_rate(task: TaskDetail) -> dict[str, str]:
+    if (bits := task.info.bits_per_parameter) is None:
+        return {}
+    return {"update size": f"{format_size(task.info.update_bytes)} at bits_per_parameter={bits:g}"}
+
+
 def _describe_task(task: TaskDetail) -> dict[str, object]:
     open_round, share = task.open_round, task.share
     min_box_count = max(open_round.min_box_count, task.spec.min_updates)
@@ -127,6 +133,7 @@ def _describe_task(task: TaskDetail) -> dict[str, object]:
         **({"may be better": task.undecided_versions} if task.undecided_versions else {}),
         **({"panel": task.panel_site_counts} if task.panel_site_counts else {}),
         **_describe_privacy(task),
+        **_describe_rate(task),
         **{f"from version {number}": text for number, text in _describe_pending_changes(task)},
         "round": f"{open_round.box_count} boxes (minimum {min_box_count}), "
         f"open for {task.cluster_time - open_round.open_time:.0f} s of "

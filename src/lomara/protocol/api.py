@@ -292,7 +292,8 @@ class TaskList(Struct):
 
 class ModelSummary(Struct):
     parameter_count: int
-    update_bytes: int  # One encoded update on the wire.
+    update_bytes: int  # One encoded update on the wire. With `quantized`, one of mean weight.
+    bits_per_parameter: float | None = None  # The present rate of a `quantized` task.
 
 
 class ErrorSource(Struct):

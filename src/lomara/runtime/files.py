@@ -11,6 +11,7 @@ import stat
 import tempfile
 from collections.abc import Iterator, Mapping
 from pathlib import Path
+from typing import BinaryIO
 
 from lomara.protocol.errors import LomaraError
 
@@ -122,6 +123,13 @@ def map_file(path: Path, access: int = mmap.ACCESS_COPY) -> mmap.mmap:
     """Map the whole file, by default copy-on-write: changes stay private to the mapping."""
     with path.open("rb") as file:
         return mmap.mmap(file.fileno(), 0, access=access)
+
+
+def map_new_file(file: BinaryIO, size: int) -> memoryview:
+    """Give an empty file `size` bytes, and return a shared mapping that outlives `file`."""
+    # A full disk must raise OSError here, instead of SIGBUS at a later write.
+    os.posix_fallocate(file.fileno(), 0, size)
+    return memoryview(mmap.mmap(file.fileno(), size))
 
 
 def read_last_line(path: Path) -> str:

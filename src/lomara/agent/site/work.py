@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import tempfile
 import time
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
@@ -40,7 +41,7 @@ from lomara.protocol.tensors.clipping import clip_stream, clip_update
 from lomara.protocol.tensors.quantized import read_chunks
 from lomara.protocol.uplink import MIN_UPDATE_FRACTIONS
 from lomara.protocol.values import BYTES_PER_MEGABIT, SLOW_IMPORT_ERROR
-from lomara.runtime.files import map_file, write_file_atomically
+from lomara.runtime.files import map_file, map_new_file, write_file_atomically
 
 logger = logging.getLogger(__name__)
 
@@ -288,11 +289,13 @@ class TrainerWork:
         if summary.sample_count == 0:
             raise WorkError("no_samples")
         path = self._files.directory / UPDATE_FILE_NAME
-        content = memoryview(bytearray(map_file(path)))
-        layout, residual_path = (
-            parse_layout(map_file(self._model_path)),
-            path.with_name(RESIDUAL_FILE_NAME),
-        )
+        source = map_file(path)
+        # The copy has no name, so the trainer cannot change it after it is clipped.
+        with tempfile.TemporaryFile(dir=path.parent.parent) as file:
+            content = map_new_file(file, len(source))
+        content[:] = source
+        layout = parse_layout(map_file(self._model_path))
+        residual_path = path.with_name(RESIDUAL_FILE_NAME)
         if self._grant.quantization:
             content = memoryview(clip_stream(content, layout, clip_norm))
         elif clip_update(content, layout, clip_norm) and residual_path.exists():

@@ -1,7 +1,6 @@
 """Writing a lease's update and residual to their files, without a copy in private memory."""
 
 import logging
-import mmap
 import os
 from collections.abc import Mapping
 from functools import partial
@@ -24,7 +23,7 @@ from lomara.protocol.tensors import (
 from lomara.protocol.tensors.normalization import list_statistic_names
 from lomara.protocol.tensors.norms import BLOCK_SIZE
 from lomara.protocol.tensors.quantizer import create_update_quantizer
-from lomara.runtime.files import map_file
+from lomara.runtime.files import map_file, map_new_file
 
 logger = logging.getLogger(__name__)
 
@@ -33,7 +32,7 @@ def write_update(
     request: WorkRequest, base: Buffer, trained: Mapping[str, Array], sample_count: int
 ) -> str:
     """Return the digest of the update."""
-    directory = Path(request.lease_directory)
+    path = Path(request.lease_directory) / UPDATE_FILE_NAME
     statistic_names = list_statistic_names(trained, request.members, request.buffer_tensors)
     try:
         if (quantization := request.quantization) is None:
@@ -42,11 +41,12 @@ def write_update(
         quantizer = create_update_quantizer(
             base, trained, statistic_names, allows_strides=allows_strides
         )
-        stream = quantizer.encode(quantization.compute_bits(sample_count), quantization.max_bytes)
+        with path.open("wb") as file:
+            bits = quantization.compute_bits(sample_count)
+            quantizer.write_stream(file, bits, quantization.max_bytes)
     except LomaraError as error:
         raise WorkError("invalid_tensors") from error
-    (directory / UPDATE_FILE_NAME).write_bytes(stream)
-    return compute_digest(stream)
+    return compute_digest(map_file(path))
 
 
 def check_trained_model(base: Mapping[str, Array], trained: Mapping[str, Array]) -> None:
@@ -81,9 +81,7 @@ def _write_dense_update(
 
 def _create_mapped_file(path: Path, size: int) -> memoryview:
     with path.open("w+b") as file:
-        # A full disk must raise OSError here, instead of SIGBUS at a later write.
-        os.posix_fallocate(file.fileno(), 0, size)
-        return memoryview(mmap.mmap(file.fileno(), size))
+        return map_new_file(file, size)
 
 
 def _load_residual(path: Path) -> dict[str, Array] | None:

@@ -3,9 +3,10 @@
 It reads its input twice, one chunk at a time: to measure each chunk, and to round it.
 """
 
+import io
 import math
 from collections.abc import Callable, Container, Iterator, Mapping
-from typing import NamedTuple
+from typing import BinaryIO, NamedTuple
 
 import numpy as np
 
@@ -169,7 +170,18 @@ class Quantizer:
         max_bytes: float = math.inf,
         generator: np.random.Generator | None = None,
     ) -> bytes:
-        """Return a stream of about that rate. Raise LomaraError if none fits max_bytes."""
+        output = io.BytesIO()
+        self.write_stream(output, bits_per_parameter, max_bytes, generator)
+        return output.getvalue()
+
+    def write_stream(
+        self,
+        output: BinaryIO,
+        bits_per_parameter: float,
+        max_bytes: float = math.inf,
+        generator: np.random.Generator | None = None,
+    ) -> None:
+        """Fill `output` with a stream of about that rate. Raise LomaraError if none fits."""
         generator = generator or np.random.default_rng()
         rounded_count = len(self._sources) - len(self._exact_chunks)
         overhead_bytes = STREAM_HEADER.size + rounded_count * _CHUNK_OVERHEAD_BYTES
@@ -177,33 +189,41 @@ class Quantizer:
         target_bytes = self._value_count * bits_per_parameter / 8 + _MIN_LEVEL_BYTES
         max_level_bytes = min(_SIZE_TOLERANCE * target_bytes, max_bytes - overhead_bytes)
         target_bytes = min(target_bytes, max_level_bytes / math.sqrt(_SIZE_TOLERANCE))
-        bit_count, plans = 8 * target_bytes, None
+        bit_count, noise_factor = 8 * target_bytes, compute_noise_factor(bits_per_parameter)
         for attempt in range(_MAX_ATTEMPT_COUNT):
             plans = self._allocator.plan_chunks(bit_count)
-            stream = self._round_chunks(plans, compute_noise_factor(bits_per_parameter), generator)
-            level_bytes = max(len(stream) - overhead_bytes, 1)
+            size = self._write_chunks(output, plans, noise_factor, generator)
+            level_bytes = max(size - overhead_bytes, 1)
             # Clustered values take fewer bits than their histogram predicts.
             is_wasteful = attempt == 0 and _SIZE_TOLERANCE * level_bytes < target_bytes
             if level_bytes <= max_level_bytes and not is_wasteful:
-                return stream
+                return
             bit_count *= min(target_bytes / level_bytes, 2.0) * 0.9**attempt
-        if len(stream) > max_bytes:
+        if size > max_bytes:
             raise LomaraError("too_large", f"no quantized stream fits {max_bytes=}")
-        return stream
 
-    def _round_chunks(
-        self, plans: list[ChunkPlan], noise_factor: float, generator: np.random.Generator
-    ) -> bytes:
-        remaining_plans, chunks, square_sum = iter(plans), [], self._exact_square_sum
+    def _write_chunks(
+        self,
+        output: BinaryIO,
+        plans: list[ChunkPlan],
+        noise_factor: float,
+        generator: np.random.Generator,
+    ) -> int:
+        """Replace the content of `output`, and return its size."""
+        remaining_plans, square_sum = iter(plans), self._exact_square_sum
+        output.seek(STREAM_HEADER.size)
         for index, source in enumerate(self._sources):
             if (chunk := self._exact_chunks.get(index)) is None:
                 values, plan = self._read_values(source), next(remaining_plans)
                 chunk, chunk_square_sum = encode_rounded_chunk(values, plan, generator)
                 square_sum += chunk_square_sum
-            chunks.append(chunk)
+            output.write(chunk)
+        size = output.truncate()
         # After an unlucky draw, a larger declared norm keeps the stream valid.
         norm = max(math.sqrt(self._square_sum), 1.001 * math.sqrt(square_sum) / noise_factor)
-        return b"".join([STREAM_HEADER.pack(MAGIC, norm), *chunks])
+        output.seek(0)
+        output.write(STREAM_HEADER.pack(MAGIC, norm))
+        return size
 
     def _read_values(self, source: _ChunkSource) -> Array:
         with np.errstate(all="ignore"):

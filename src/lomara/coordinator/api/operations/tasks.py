@@ -127,7 +127,7 @@ def _summarize_model(task: Task, job: Job) -> api.ModelSummary:
     if job.quantization is None or info.quantized_size is None:
         return api.ModelSummary(info.parameter_count, info.update_bytes)
     bits = job.quantization.bits_per_parameter
-    return api.ModelSummary(info.parameter_count, info.quantized_size.estimate_bytes(bits))
+    return api.ModelSummary(info.parameter_count, info.quantized_size.estimate_bytes(bits), bits)
 
 
 def get_task(call: Call) -> api.TaskDetail:
