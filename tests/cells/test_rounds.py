@@ -5,6 +5,7 @@ import math
 import pytest
 from support.cells import Cells
 
+from lomara.coordinator.api.stalls import describe_stall
 from lomara.core import commands
 from lomara.core.rounds.statistics import plan_statistics
 from lomara.core.tasks.privacy import compute_noise_deviation
@@ -80,6 +81,9 @@ def test_no_version_is_published_without_every_part(cells):
     cells.root.report(cells.root.create_aggregation_report())
 
     assert cells.list_versions() == [0, 0, 0]
+    cells.advance(61, cells.second)
+    stall = describe_stall(cells.root.state, cells.root.state.tasks["task"], None)
+    assert "version 1, which lacks the updates of the cells [2], has waited" in stall
 
 
 def test_root_keeps_a_model_that_another_cell_has_leased(cells):

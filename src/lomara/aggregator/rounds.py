@@ -130,7 +130,7 @@ class RoundAggregator:
                 await self._reducer.preaggregate_sums(inputs)
             case CompactSums(inputs):
                 total = await self._reducer.compute_total(inputs)
-                blob = await self._store(total, inputs.job, is_urgent=False)
+                blob = await self._store(total, inputs.job, is_urgent=order.is_urgent)
                 report = SumsCompacted(inputs.round_id, inputs.sums[-1].end_index, blob)
                 context.link.send_report(report)
             case AggregateRound():

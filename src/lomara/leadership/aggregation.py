@@ -199,7 +199,7 @@ class AggregationDispatcher:
             return self._create_composition(job)
         if self._state.is_root:
             return self._create_aggregation(job)
-        return CompactSums(self._create_inputs(job, job.sealed_round))
+        return CompactSums(self._create_inputs(job, job.sealed_round), is_urgent=True)
 
     def _has_timed_out(self, order_time: float) -> bool:
         state = self._state

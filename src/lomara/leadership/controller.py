@@ -2,7 +2,7 @@
 
 import contextlib
 import logging
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable
 from itertools import islice
 
 from lomara.core.commands import (
@@ -39,6 +39,7 @@ from lomara.grouping.decision import decide_split, explain_split
 from lomara.leadership.aggregation import AggregationDispatcher
 from lomara.leadership.cells.links import CellLinks
 from lomara.leadership.completion import RoundCompletion
+from lomara.leadership.containment import contain_failure
 from lomara.leadership.credit_allocation import CreditAllocator
 from lomara.leadership.credits import CreditLedger
 from lomara.leadership.deadlines import DeadlineTracker
@@ -102,19 +103,6 @@ _UNCONDITIONAL_COMMAND_TYPES = frozenset(
 )
 
 logger = logging.getLogger(__name__)
-
-
-@contextlib.contextmanager
-def _contain_failure(policy_name: str) -> Iterator[None]:
-    """Log a policy's exception, and continue with the rest of the plan.
-
-    A policy only reads the state. Every new leader would fail on the same state, which would
-    leave no API with which to cancel the task that causes the failure.
-    """
-    try:
-        yield
-    except Exception:
-        logger.exception("the %s failed", policy_name)
 
 
 class Controller:
@@ -313,20 +301,17 @@ class Controller:
             if self._apply_decision(move):
                 self._granted.append(self.credits.accounts[move.upload_worker].leases[move.lease])
         self.plan_leases(should_stop)
-        quotas = None
-        with _contain_failure("division of the entitlements"):
-            quotas = self.cells.plan_quotas()
-        if quotas:
-            self.apply(quotas)
+        self.cells.plan_quotas()
+        self.has_more_decisions |= self.cells.has_pending_step
 
     def _review_rounds(self, node_workers: dict[str, Worker]) -> None:
         self._plan_splits()
         complete_rounds = []
-        with _contain_failure("search for complete rounds"):
+        with contain_failure("search for complete rounds"):
             complete_rounds = self._completion.find_complete_rounds(self.scheduler)
         for complete_round in self.cells.select_complete_rounds(complete_rounds):
             self.apply(complete_round)
-        with _contain_failure("assignment of aggregations"):
+        with contain_failure("assignment of aggregations"):
             self._dispatcher.plan(node_workers, self.sessions.linked_workers)
 
     def _choose_successor(self, job: Job, lease: Lease) -> str | None:
@@ -355,7 +340,7 @@ class Controller:
                 continue
             self._evaluated_splits[job.name] = round_id
             split = None
-            with _contain_failure("split decision"):
+            with contain_failure("split decision"):
                 if groups := decide_split(list(job.tasks), job.summaries):
                     split = SplitJob(groups, explain_split(job.tasks, job.summaries, groups))
             if split:

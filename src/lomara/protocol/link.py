@@ -486,6 +486,7 @@ class CompactSums(Tagged):
     """Store the total of exactly these sums on f+1 nodes, and report SumsCompacted."""
 
     inputs: RoundInputs
+    is_urgent: bool = False  # It is a cell's part, for which a version waits.
 
 
 class HeadRules(Record):

@@ -129,6 +129,13 @@ class ClusterPlanner:
         self._source_jobs: object = None  # The scheduler's list, which each change replaces.
         self._jobs: dict[str, JobState] = {}
 
+    @property
+    def has_pending_step(self) -> bool:
+        return self.planner.has_pending_step and self._has_all_samples()
+
+    def _has_all_samples(self) -> bool:
+        return self._samples.keys() >= set(self._state.active_cells)
+
     def set_sample(self, cell: int, sample: FleetSample) -> None:
         self._samples[cell], self._has_new_sample = sample, True
 
@@ -138,9 +145,13 @@ class ClusterPlanner:
         if (snapshot := scheduler.planner.supply_table.fleet) is not self._own_snapshot:
             self._own_snapshot = snapshot
             self.set_sample(ROOT_CELL, sample_fleet(snapshot))
-        if not self._samples.keys() >= set(state.active_cells):
+        if not self._has_all_samples():
             return
         are_jobs_changed = scheduler.fleet.jobs is not self._source_jobs
+        if self._source_jobs is None:
+            self.planner.inherited_slot_counts = {
+                name: job.quota.total_slot_count for name, job in state.jobs.items() if job.quota
+            }
         if are_jobs_changed:
             self._source_jobs = scheduler.fleet.jobs
             self._copy_jobs(scheduler)

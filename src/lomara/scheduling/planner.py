@@ -65,6 +65,8 @@ class Planner:
         self.has_entitlements = False  # For the present jobs.
         self.has_changes = False  # The entitlements have changed since the caller reset this.
         self._corrections: dict[str, float] = {}  # The last solution over its estimate, by task.
+        # By job name: an earlier leader's solution, which corrects the first estimate.
+        self.inherited_slot_counts: dict[str, float] = {}
         self._solver: Generator[float, None, None] | None = None
         self._solution_time = self._resume_time = self._program_time = -np.inf
         self._box_counts = self._solved_box_counts = np.zeros(0)  # Being solved, and solved.
@@ -161,6 +163,12 @@ class Planner:
         maximums = fractions * [job.supply.slot_count * job.is_pending for job in tasks.values()]
         maximums *= [not job.is_waiting for job in tasks.values()]
         estimates = estimate_entitlements(self.capacity[0], claims, maximums)
+        inherited, self.inherited_slot_counts = self.inherited_slot_counts, {}
+        for (name, job), fraction, estimate in zip(
+            tasks.items(), fractions, estimates, strict=True
+        ):
+            if inherited.get(job.job.name) and estimate > 0:
+                self._corrections[name] = float(inherited[job.job.name] * fraction / estimate)
         if is_urgent:
             corrections = [self._corrections.get(name, 1.0) for name in tasks]
             self._adopt(list(tasks), np.minimum(estimates * corrections, maximums))

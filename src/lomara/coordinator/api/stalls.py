@@ -1,5 +1,7 @@
 """Why a running task publishes no version, whatever share it holds."""
 
+from collections.abc import Mapping
+
 from lomara.coordinator.api.operations.recovery import describe_unreadable_inputs
 from lomara.core.evaluations.retries import find_failing_members
 from lomara.core.jobs.demand import get_latest_version, is_waiting_for_members
@@ -12,7 +14,7 @@ from lomara.core.state import ClusterState, Job, Task
 from lomara.leadership.availability import FAILING
 from lomara.leadership.explanations import describe_incomplete_family
 from lomara.protocol.api import ShareStatus
-from lomara.protocol.limits import describe_excess
+from lomara.protocol.limits import NormExcess, describe_excess
 
 # Real seconds after which a round's aggregation counts as stalled.
 MAX_AGGREGATION_SECONDS = 60.0
@@ -42,7 +44,8 @@ def _describe_evaluation_stall(
     spec, required_count = job.spec, job.spec.evaluation_box_count
     count = task.versions[-1].evaluation_count
     progress = f"it has {count} of evaluation_box_count={required_count} evaluations"
-    if share.eligible_box_count < required_count and not task.running_count:
+    is_leased = share.running_slot_count > 1e-6 if state.active_cells else task.running_count > 0
+    if share.eligible_box_count < required_count and not is_leased:
         return _add_causes(f"{progress}, and {share.eligible_box_count} boxes can run it", share)
     if members := find_failing_members(task):
         name, error_type = list(members.items())[-1]
@@ -54,18 +57,25 @@ def _describe_evaluation_stall(
     return ""
 
 
-def _describe_needed_rejections(job: Job, required_count: int, share: ShareStatus) -> str:
-    """Return an empty string unless the open round needs a box that exceeds the limit on norms."""
-    names = [
-        name
+def find_blocking_rejections(job: Job) -> dict[str, NormExcess]:
+    """Return those of this cell's boxes that the limit on norms keeps out of the open round."""
+    return {
+        name: rejection.excess
         for name, rejection in job.norm_rejections.items()
         if not rejection.is_admitted and name not in job.open_round.boxes
-    ]
+    }
+
+
+def _describe_needed_rejections(
+    job: Job, required_count: int, share: ShareStatus, rejections: Mapping[str, NormExcess]
+) -> str:
+    """Return an empty string unless the open round needs a box that exceeds the limit on norms."""
+    names = list(rejections)
     # These include the rejected boxes beyond the size of norm_rejections.
     failing_count = share.unavailable_box_counts.get(FAILING.code, 0)
     if not names or share.eligible_box_count - max(len(names), failing_count) >= required_count:
         return ""
-    excess = job.norm_rejections[names[-1]].excess
+    excess = rejections[names[-1]]
     others = f" and {len(names) - 1} others" if len(names) > 1 else ""
     return (
         f"the round has {job.open_round.box_count} of the {required_count} boxes that it needs, "
@@ -75,15 +85,24 @@ def _describe_needed_rejections(job: Job, required_count: int, share: ShareStatu
 
 
 def describe_stall(
-    state: ClusterState, task: Task, share: ShareStatus, aggregation_failure: str = ""
+    state: ClusterState,
+    task: Task,
+    share: ShareStatus,
+    aggregation_failure: str = "",
+    rejections: Mapping[str, NormExcess] | None = None,
 ) -> str:
-    """Return an empty string for a task that makes progress, or is not meant to."""
+    """Return an empty string for a task that makes progress, or is not meant to.
+
+    With several cells, `share`, aggregation_failure and `rejections` are those of all.
+    """
     job = state.jobs[task.job]
     spec, current, sealed = job.spec, job.open_round, job.sealed_round
     if task.status != "finished" and (cause := describe_unreadable_inputs(state, task)):
         return cause
     if sealed is not None:
         subject = f"version {get_latest_version(state, job) + 1}"
+        if sealed.awaited_cells:
+            subject += f", which lacks the updates of the cells {list(sealed.awaited_cells)},"
         return _describe_overdue_work(
             state, subject, sealed.due_time or state.time, aggregation_failure
         )
@@ -103,7 +122,9 @@ def describe_stall(
     if share.eligible_box_count < required_count:
         supply = f"{share.eligible_box_count} can run it"
         return _add_causes(f"a version needs {required_count} boxes, and {supply}", share)
-    if cause := _describe_needed_rejections(job, required_count, share):
+    if rejections is None:
+        rejections = find_blocking_rejections(job)
+    if cause := _describe_needed_rejections(job, required_count, share, rejections):
         return cause
     if share.failure_streak:
         return _describe_failures(share)

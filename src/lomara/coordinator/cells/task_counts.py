@@ -7,6 +7,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from lomara.coordinator.api.calls import Call
+from lomara.coordinator.api.stalls import find_blocking_rejections
 from lomara.coordinator.cells.shares import CellShare, merge_shares
 from lomara.core.jobs.demand import get_open_version
 from lomara.core.rounds.sealing import count_open_updates
@@ -14,6 +15,7 @@ from lomara.core.site_state import get_record_key
 from lomara.core.state import Job, Task
 from lomara.leadership.controller import Controller
 from lomara.protocol import api
+from lomara.protocol.limits import NormExcess
 
 
 class TaskLoad(Struct):
@@ -23,6 +25,8 @@ class TaskLoad(Struct):
     share: api.ShareStatus
     cell: int = 0
     capacity: list[float] = []  # As in CellShare.
+    aggregation_failure: str = ""
+    rejections: dict[str, NormExcess] = {}  # From find_blocking_rejections.
 
 
 class TaskLoads(Struct):
@@ -55,6 +59,8 @@ def _measure_load(controller: Controller, task: Task, has_reasons: bool = True) 
     query_share = controller.explain_share if has_reasons else controller.measure_share
     share = query_share(task.spec.name)
     load = TaskLoad(task.running_count, task.acknowledged_count, task.error_counts, share)
+    load.aggregation_failure = controller.get_aggregation_failure(task.spec.name)
+    load.rejections = find_blocking_rejections(controller.state.jobs[task.job])
     if controller.state.peers:
         scheduler, load.cell = controller.scheduler_guard.scheduler, controller.state.cell
         load.capacity = list(map(float, scheduler.planner.capacity)) if scheduler else [0.0] * 3
@@ -69,6 +75,8 @@ def _add_loads(loads: list[TaskLoad]) -> TaskLoad:
         sum(load.acknowledged_count for load in loads),
         sum((Counter(load.error_counts) for load in loads), Counter()),
         merge_shares([CellShare(load.cell, load.share, load.capacity) for load in loads]),
+        aggregation_failure=next(filter(None, (load.aggregation_failure for load in loads)), ""),
+        rejections={name: x for load in loads for name, x in load.rejections.items()},
     )
 
 

@@ -62,6 +62,7 @@ class Quota(Record):
     fraction: float = 1.0  # slot_count over the whole entitlement.
     can_publish: bool = True  # At least min_updates online boxes of all cells can run it.
     max_leases: int = 0  # If the job has that limit.
+    total_slot_count: float = 0.0  # Of all cells. The root's next leader starts from it.
 
     def scale_slot_count(self, box_count: float) -> float:
         return (self.slot_count or 0.0) * (box_count / self.box_count if self.box_count else 1.0)

@@ -74,8 +74,9 @@ def _compute_review_time(
     return state.get_time_after(seconds + REVIEW_SECONDS_PER_RESULT * missing_count)
 
 
-def request_review(state: ClusterState, task: Task) -> None:
-    job, time = state.jobs[task.job], state.get_time_after(REVIEW_SECONDS)
+def request_review(state: ClusterState, task: Task, real_seconds: float = REVIEW_SECONDS) -> None:
+    job, time = state.jobs[task.job], state.get_time_after(real_seconds)
+    state.dormant_jobs.discard(job.name)
     if job.evaluation_review_time is None or time < job.evaluation_review_time:
         job.evaluation_review_time = time
 

@@ -62,7 +62,7 @@ def commit_mean(context: Context, report: EvaluationsPooled) -> None:
         return
     for name in mean.boxes:
         del held[name]
-    state.jobs[task.job].evaluation_review_time = state.time
+    request_review(state, task, 0.0)
     if _record_result(context, task, version, report.evaluations):
         version.reserved_means = [other for other in version.reserved_means if other is not mean]
     else:  # Fewer than min_sum_size of its boxes have any one scalar.
@@ -114,7 +114,7 @@ def set_panel_part(context: Context, cell: int, message: PanelChanged) -> None:
     for task in context.state.find_tasks([message.task]):
         if task.spec.evaluation_box_count:
             task.panel.parts[cell], task.panel.has_changed = message.part, True
-            context.state.jobs[task.job].evaluation_review_time = context.state.time
+            request_review(context.state, task, 0.0)
 
 
 def _store_results(

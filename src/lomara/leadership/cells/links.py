@@ -11,6 +11,7 @@ from lomara.core.state import ClusterState
 from lomara.leadership.cells.frames import CellFrame
 from lomara.leadership.cells.report_writer import ReportWriter
 from lomara.leadership.cells.root import RootPlanner
+from lomara.leadership.containment import contain_failure
 from lomara.leadership.scheduler_guard import SchedulerGuard
 from lomara.protocol.errors import LomaraError
 from lomara.scheduling.cluster_fleet import ClusterFleet
@@ -124,9 +125,19 @@ class CellLinks:
             for command in self.root.generate_commands(self._guard.scheduler):
                 self._apply(command)
 
-    def plan_quotas(self) -> Command | None:
-        scheduler = self._guard.scheduler
-        return self.root.plan_quotas(scheduler) if scheduler and self._state.active_cells else None
+    def plan_quotas(self) -> None:
+        """Call after the scheduler's plan, which has then followed every change of the jobs."""
+        command = None
+        if self._state.active_cells and (scheduler := self._guard.scheduler):
+            with contain_failure("division of the entitlements"):
+                command = self.root.plan_quotas(scheduler)
+        if command:
+            self._apply(command)
+
+    @property
+    def has_pending_step(self) -> bool:
+        """Whether plan_quotas is in the middle of a solution."""
+        return self._guard.scheduler is not None and self.root.cluster_planner.has_pending_step
 
     @property
     def has_messages(self) -> bool:

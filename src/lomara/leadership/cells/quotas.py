@@ -45,12 +45,12 @@ class QuotaPlanner:
         # A cell's reserved_lease_count is an upper bound only once it has applied its quotas.
         if any(applied_sequences[cell] < x for cell, x in self._quota_sequences.items()):
             return {}
-        jobs = [job for job in state.jobs.values() if job.spec.max_leases]
+        jobs = [job for job in state.list_active_jobs() if job.spec.max_leases]
         if state.time >= self._next_division_time or self._planner.take_change():
             self._next_division_time = state.time + DIVISION_INTERVAL_SECONDS
             self._divide_entitlements(reports, usable_slot_counts)
             self._sent = {name: x for name, x in self._sent.items() if state.jobs.get(name) is x[0]}
-            jobs = list(state.jobs.values())
+            jobs = list(state.list_active_jobs())
         changes: dict[int, dict[str, Quota]] = {}
         for job in jobs:
             if quotas := self._create_quotas(job, reports):
@@ -67,15 +67,14 @@ class QuotaPlanner:
     def _divide_entitlements(
         self, reports: ReportsByCell, usable_slot_counts: Sequence[float]
     ) -> None:
-        """A job keeps its last division while a cell is planning it."""
+        """A job has no division until every cell has planned it."""
         supplies: dict[str, list[JobSupply]] = {}
         for name in self._planner.list_planned_jobs():
             found = [
                 x.supply for by_job in reports.values() if (x := by_job.get(name)) and x.supply
             ]
-            if len(found) < len(reports):
-                return
-            supplies[name] = found
+            if len(found) == len(reports):
+                supplies[name] = found
         if not supplies:
             return
         entitlements = [
@@ -93,7 +92,9 @@ class QuotaPlanner:
             min_count = 1 if spec.max_versions == 0 else spec.min_updates
             can_publish = sum(x.eligible_count for x in row) >= min_count
             self._divided[name] = [
-                Quota(count, x.offering_count, count / total if total else 0.0, can_publish)
+                Quota(
+                    count, x.offering_count, count / total if total else 0.0, can_publish, 0, total
+                )
                 for count, x in zip(counts, row, strict=True)
             ]
 
@@ -105,6 +106,8 @@ class QuotaPlanner:
         if len(job_reports) < len(reports) or any(
             report.count.revision != job.revision for report in job_reports
         ):
+            return None
+        if divided is None and self._state.tasks[job.tasks[0]].status == "running":
             return None
         # A task that has ended has no entitlement, but may need leases to evaluate.
         divided = divided or [Quota(0.0, 0.0, 1 / len(reports), True)] * len(reports)
@@ -126,7 +129,9 @@ class QuotaPlanner:
             free_count -= max(0, limit - reserved_count)
             fraction = even_count / max_leases
             slot_count = fraction * total_slot_count
-            quotas.append(Quota(slot_count, 0.0, fraction, quota.can_publish, limit))
+            quotas.append(
+                Quota(slot_count, 0.0, fraction, quota.can_publish, limit, total_slot_count)
+            )
         return quotas
 
 
@@ -140,4 +145,7 @@ def _differs(quota: Quota, previous: Quota | None) -> bool:
     return not (
         math.isclose(quota.slot_count or 0.0, slot_count, rel_tol=SLOT_TOLERANCE, abs_tol=1e-6)
         and math.isclose(quota.fraction, previous.fraction, rel_tol=10 * SLOT_TOLERANCE)
+        and math.isclose(
+            quota.total_slot_count, previous.total_slot_count, rel_tol=10 * SLOT_TOLERANCE
+        )
     )

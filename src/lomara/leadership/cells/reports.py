@@ -15,12 +15,14 @@ from lomara.core.state import ClusterState, Job
 from lomara.core.updates.norm_sample import hash_box_name
 from lomara.core.updates.unacknowledged import find_uploaded_boxes
 from lomara.leadership.cells.frames import JobReport, JobSupply, NormReport
+from lomara.leadership.containment import contain_failure
 from lomara.scheduling.jobs import JobState
 from lomara.scheduling.scheduler import Scheduler
 
 # Real seconds between two reports of a job, unless its seal may depend on them.
 REPORT_INTERVAL_SECONDS = 1.0
 REPORTS_PER_ROUND = 20  # At least.
+DORMANT_INTERVAL_FACTOR = 10
 # A scan of the jobs follows the last one by this many real seconds for each job.
 SCAN_SECONDS_PER_JOB = 0.0005
 # Real seconds between two reports of a job's norms, and while a box may be waiting for the median.
@@ -35,6 +37,15 @@ class _Schedule:
     urgent_values: tuple[object, ...] = ()  # A change of these is reported at once.
     report_time: float = -math.inf
     norm_time: float = -math.inf
+
+
+def may_be_due(job: Job, time: float) -> bool:
+    """Whether one more update could seal the job's open round at `time`."""
+    if not job.leases and job.demand == "none":
+        return False
+    return (
+        bool(job.spec.target_updates) or time >= job.open_round.open_time + job.spec.round_seconds
+    )
 
 
 class JobReporter:
@@ -54,10 +65,12 @@ class JobReporter:
         if state.time < self._next_scan_time:
             return False
         self._next_scan_time = state.get_time_after(SCAN_SECONDS_PER_JOB * len(state.jobs))
-        previous, self._schedules = self._schedules, {}
+        schedules = self._schedules
         for name, job in state.jobs.items():
-            schedule = previous.get(name)
-            self._schedules[name] = schedule if schedule and schedule.job is job else _Schedule(job)
+            if name not in schedules or schedules[name].job is not job:
+                schedules[name] = _Schedule(job)
+        if len(schedules) > len(state.jobs):
+            self._schedules = {name: schedules[name] for name in state.jobs}
         return True
 
     def request_report(self, job_name: str) -> None:
@@ -67,17 +80,18 @@ class JobReporter:
     def iterate_due_jobs(self) -> Iterator[Job]:
         state = self._state
         max_interval = state.clock.to_cluster_seconds(REPORT_INTERVAL_SECONDS)
-        for schedule in self._schedules.values():
-            job = schedule.job
+        for name, schedule in self._schedules.items():
+            job, is_dormant = schedule.job, name in state.dormant_jobs
             spec, current = job.spec, job.open_round
+            urgent_values = (job.revision, job.demand, current.delayed_end_time, bool(job.leases))
             interval = min(max_interval, spec.round_seconds / REPORTS_PER_ROUND)
-            urgent_values = (job.revision, job.demand, current.delayed_end_time)
+            if is_dormant:
+                interval = DORMANT_INTERVAL_FACTOR * max_interval
+            elif spec.max_leases or may_be_due(job, state.time + interval):
+                interval = 0.0
             if (
                 state.time >= schedule.report_time + interval
-                or state.time >= current.open_time + spec.round_seconds - interval
                 or urgent_values != schedule.urgent_values
-                or spec.target_updates
-                or spec.max_leases
             ):
                 schedule.urgent_values, schedule.report_time = urgent_values, state.time
                 yield job
@@ -92,7 +106,8 @@ class JobReporter:
             interval = min(max_interval, job.spec.round_seconds / 2)
             if job.norm_rejections or job.norms.median_norm is None:
                 interval = min(interval, urgent_interval)
-            if job.spec.privacy is None and state.time >= schedule.norm_time + interval:
+            is_sampled = job.spec.privacy is None and job.name not in state.dormant_jobs
+            if is_sampled and state.time >= schedule.norm_time + interval:
                 schedule.norm_time = state.time
                 yield job
 
@@ -106,8 +121,13 @@ def create_job_report(
     running_count = state.tasks[job.tasks[0]].running_count
     if job.spec.max_leases:
         report.reserved_lease_count = max(job.quota.max_leases if job.quota else 0, running_count)
-    if scheduler is None:
-        return report
+    if scheduler is not None:
+        with contain_failure("report of a job's supply"):
+            _add_supply(report, scheduler, job, running_count)
+    return report
+
+
+def _add_supply(report: JobReport, scheduler: Scheduler, job: Job, running_count: int) -> None:
     planned = scheduler.jobs[job.name]
     report.count.available_count = planned.count_available_boxes()
     if job.spec.max_leases:
@@ -117,7 +137,6 @@ def create_job_report(
             report.usable_lease_count += max(unused_count, 0)
     if planned.index >= 0 and scheduler.planner.has_entitlements:
         report.supply = _measure_supply(scheduler, planned)
-    return report
 
 
 def _measure_supply(scheduler: Scheduler, job: JobState) -> JobSupply:

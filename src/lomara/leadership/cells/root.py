@@ -12,7 +12,12 @@ from lomara.core.updates.limits import update_medians
 from lomara.core.updates.norm_sample import NormSample, hash_box_name
 from lomara.leadership.cells.frames import CellReports, JobReport, NormReport
 from lomara.leadership.cells.quotas import QuotaPlanner
-from lomara.leadership.cells.reports import JobReporter, create_job_report, create_norm_report
+from lomara.leadership.cells.reports import (
+    JobReporter,
+    create_job_report,
+    create_norm_report,
+    may_be_due,
+)
 from lomara.protocol.cells import ROOT_CELL
 from lomara.scheduling.cluster_fleet import ClusterFleet
 from lomara.scheduling.division import ClusterPlanner
@@ -83,7 +88,9 @@ class RootPlanner:
         self.cluster_planner = ClusterPlanner(state)
         self.cluster_fleet = ClusterFleet(self.cluster_planner)
         self._quotas = QuotaPlanner(state, self.cluster_planner)
-        self._changed_samples: set[str] = set()  # By job name.
+        # The names of the jobs with a report that is not yet combined with the others.
+        self._changed_counts: set[str] = set()
+        self._changed_samples: set[str] = set()
         self._has_scanned = False  # Since the last plan of the quotas.
 
     def _get_view(self, cell: int) -> _CellView:
@@ -93,17 +100,25 @@ class RootPlanner:
         """The cell's new leader may not have logged the last counts."""
         view = self._get_view(cell)
         view.sent_counts, view.unsent_counts = {}, {}
+        self._changed_counts.update(self._state.jobs)
 
     def record_reports(self, cell: int, reports: CellReports) -> bool:
         """Return whether a round may have waited for them."""
-        view, is_urgent = self._get_view(cell), False
+        state, view, is_urgent = self._state, self._get_view(cell), False
         for name, report in reports.jobs.items():
-            previous = view.jobs.get(name)
-            if previous is None or _get_urgent_values(previous) != _get_urgent_values(report):
+            previous, job = view.jobs.get(name), state.jobs.get(name)
+            if previous and report.supply is None:  # The cell is planning again.
+                report.supply = previous.supply
+            if previous and previous.count == report.count:
+                continue
+            self._changed_counts.add(name)
+            if (
+                previous is None
+                or _get_urgent_values(previous) != _get_urgent_values(report)
+                or (job and (job.demand == "none" or may_be_due(job, state.time)))
+            ):
                 self._reporter.request_report(name)
                 is_urgent = True
-            elif job := self._state.jobs.get(name):
-                is_urgent |= self._may_be_due(job)
         view.jobs.update(reports.jobs)
         view.norms.update(reports.norms)
         self._changed_samples.update(reports.norms)
@@ -115,21 +130,15 @@ class RootPlanner:
             self.cluster_planner.set_sample(cell, reports.fleet)
         return is_urgent
 
-    def _may_be_due(self, job: Job) -> bool:
-        end_time = job.open_round.open_time + job.spec.round_seconds
-        return bool(job.spec.target_updates) or self._state.time >= end_time
-
     def take_counts(self, cell: int) -> dict[str, RoundCount]:
         view = self._get_view(cell)
         counts, view.unsent_counts = view.unsent_counts, {}
         return counts
 
-    def list_unreported_cells(self, job: Job) -> list[int]:
-        """Return the cells that have not confirmed the job's present definition."""
-        reports = (
-            (cell, self._get_view(cell).jobs.get(job.name)) for cell in self._state.active_cells
-        )
-        return [cell for cell, x in reports if x is None or x.count.revision != job.revision]
+    def _is_reported(self, job: Job) -> bool:
+        """Whether every cell has counted the round of the job's present definition."""
+        reports = (self._views[cell].jobs.get(job.name) for cell in self._state.active_cells)
+        return all(report and report.count.revision == job.revision for report in reports)
 
     def generate_commands(self, scheduler: Scheduler | None) -> Iterator[Command]:
         """The caller applies each command before it takes the next."""
@@ -140,10 +149,16 @@ class RootPlanner:
         views = {cell: self._get_view(cell) for cell in (ROOT_CELL, *state.active_cells)}
         for view in views.values():
             _forget_removed_jobs(state, view)
-        remote_counts = {}
+        for names in (self._changed_counts, self._changed_samples):
+            names.difference_update([name for name in names if name not in state.jobs])
+        remote_counts, own_reports = {}, views[ROOT_CELL].jobs
         for job in self._reporter.iterate_due_jobs():
-            views[ROOT_CELL].jobs[job.name] = create_job_report(scheduler, state, job, False)
-            if not self.list_unreported_cells(job):
+            previous = own_reports.get(job.name)
+            report = own_reports[job.name] = create_job_report(scheduler, state, job, False)
+            if previous is None or previous.count != report.count:
+                self._changed_counts.add(job.name)
+            if job.name in self._changed_counts and self._is_reported(job):
+                self._changed_counts.remove(job.name)
                 count = self._combine_counts(job, list(views.values()))
                 if count != job.open_round.remote:
                     remote_counts[job.name] = count
@@ -191,7 +206,6 @@ class RootPlanner:
                 medians = Medians(sample.median_norm, sample.median_sample_count)
                 if medians != Medians(job.norms.median_norm, job.norms.median_sample_count):
                     changes[job.name] = medians
-        self._changed_samples &= self._state.jobs.keys()
         return changes
 
 

@@ -79,7 +79,6 @@ def hide_other_tenants(call: Call, outlook: api.Outlook | None) -> api.Outlook |
 def _summarize_task(call: Call, task: Task, load: TaskLoad) -> api.TaskSummary:
     spec, share = task.spec, load.share
     share = replace(share, outlook=hide_other_tenants(call, share.outlook))
-    failure = call.controller.get_aggregation_failure(spec.name)
     return api.TaskSummary(
         name=spec.name,
         tenant=spec.tenant,
@@ -91,7 +90,7 @@ def _summarize_task(call: Call, task: Task, load: TaskLoad) -> api.TaskSummary:
         latest=describe_version(task, task.versions[-1]),
         share=share,
         id=task.id,
-        stall=describe_stall(call.state, task, share, failure),
+        stall=describe_stall(call.state, task, share, load.aggregation_failure, load.rejections),
     )
 
 
