@@ -1,4 +1,4 @@
-"""An operator adds a cell to a running cluster, and a gateway reaches it through one port."""
+"""An operator adds a cell to a running cluster, and moves a site that has only the shared port."""
 
 import contextlib
 import subprocess
@@ -40,20 +40,24 @@ def create_single_node_cluster(path):
     return cluster
 
 
-def test_added_cell_serves_a_new_sites_gateway(tmp_path):
+def test_site_with_a_gateway_moves_to_an_added_cell(tmp_path):
     with contextlib.ExitStack() as stack:
         cluster = stack.enter_context(create_single_node_cluster(tmp_path / "cluster"))
         client = stack.enter_context(cluster.create_client())
-        client.admin.create_site_token("south")
-        submit_task(client, "earlier")
-
-        result = run_command("cell", "add", "--total", 2, "--directory", cluster.directory.path)
-        assert result.returncode == 0, result.stderr
-        wait_until(lambda: [cell.is_linked for cell in client.get_status().cells] == [True, True])
         gateway = Gateway(cluster, client, tmp_path / "gateway", "north", min_sum_size=2)
         gateway.start()
         stack.callback(gateway.kill)
         stack.enter_context(run_agents(client, tmp_path))
+        submit_task(client, "earlier")
+        wait_for_versions(client, "earlier", 2)
+        profile = ("--profile", cluster.directory.operator_directory)
+
+        result = run_command("cell", "add", "--total", 2, "--directory", cluster.directory.path)
+        assert result.returncode == 0, result.stderr
+        wait_until(lambda: [cell.is_linked for cell in client.get_status().cells] == [True, True])
+        assert "has no boxes" in run_command("cell", "move", "nort", 1, *profile).stderr
+        assert run_command("cell", "move", "north", 1, *profile).stdout == "north is in cell 1.\n"
+        assert client.admin.get_site_cell("north").cell == 1
         wait_for_versions(client, "earlier", 3)
 
         client.cancel_task("earlier")
@@ -62,5 +66,5 @@ def test_added_cell_serves_a_new_sites_gateway(tmp_path):
         assert gateway.get_status().box_count == 2
         assert {"a", "b"} in gateway.list_sent_sums()
         assert "add_cells" in [entry.action for entry in client.admin.get_audit_log()]
-        status = run_command("status", "--profile", cluster.directory.operator_directory)
+        status = run_command("status", *profile)
         assert "cell leader epoch sites" in " ".join(status.stdout.lower().split())

@@ -84,6 +84,10 @@ def kill_leader(cluster: LocalCluster, client: Client) -> None:
     cluster.kill_nodes([client.get_status().leader])
 
 
+def move_site(_: LocalCluster, client: Client) -> None:
+    client.admin.set_site_cell("south", 1)
+
+
 FACTORS = {
     "encoding": {
         "native": Feature(require_effect("encoding", "bfloat16")),
@@ -157,6 +161,17 @@ FACTORS = {
         "trainable": Feature(require_effect("frozen_tensors", FROZEN_NAMES)),
         "frozen": Feature(
             require_effect("frozen_tensors", []), keys={"frozen_tensors": FROZEN_NAMES}
+        ),
+    },
+    "cells": {
+        "one_cell": Feature(lambda record: set(record.site_cells.values()) == {0}),
+        "two_cells": Feature(
+            lambda record: set(record.site_cells.values()) == {0, 1}, cell_count=2
+        ),
+        "moved_site": Feature(
+            lambda record: set(record.site_cells.values()) == {1},
+            cell_count=2,
+            training_events={4: move_site},
         ),
     },
     "sample_limit": {

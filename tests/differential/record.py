@@ -35,6 +35,7 @@ class RunRecord:
     tasks: dict[str, TaskRecord]
     acknowledged_leases: set[str]  # From the agents' logs.
     gateway_sums: list[set[str]]  # The boxes of each, from the gateways' egress logs.
+    site_cells: dict[str, int]  # At the end.
 
     def list_updates(self) -> list[Json]:
         return [update for task in self.tasks.values() for update in task.list_updates()]

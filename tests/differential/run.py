@@ -37,6 +37,7 @@ class Case:
     optimizer: Json = field(default_factory=dict)
     site_lags: dict[str, int] = field(default_factory=dict)  # The versions that a lease lasts.
     node_count: int = 3
+    cell_count: int = 1
     gateway_policies: dict[str, Json] = field(default_factory=dict)  # By site.
     # By base version: while every box trains it, and while the updates are in transit.
     training_events: dict[int, Event] = field(default_factory=dict)
@@ -66,7 +67,9 @@ class Case:
 def run_case(case: Case, directory: Path) -> RunRecord:
     (marker_directory := directory / "markers").mkdir()
     with contextlib.ExitStack() as stack:
-        cluster = stack.enter_context(LocalCluster.create(directory / "cluster", case.node_count))
+        cluster = stack.enter_context(
+            LocalCluster.create(directory / "cluster", case.node_count, cell_count=case.cell_count)
+        )
         client = stack.enter_context(cluster.create_client(retry_seconds=60))
         gateways = []
         for site, policy in case.gateway_policies.items():
@@ -88,6 +91,7 @@ def run_case(case: Case, directory: Path) -> RunRecord:
             {name: _read_task(case, client, name) for name in case.task_names},
             {lease for box in BOX_NAMES for lease in _read_receipts(directory / box)},
             [boxes for gateway in gateways for boxes in gateway.list_sent_sums()],
+            {site: client.admin.get_site_cell(site).cell for site in SITES},
         )
 
 

@@ -74,6 +74,7 @@ ZONE_FAULTS = [
 CELL_FAULTS = [
     *((action, target) for action in NODE_ACTIONS for target in ("leader", "cell_leader")),
     *((action, cell) for action in ("kill_leader", "pause_leader") for cell in "012"),
+    *(("move", site) for site in ("north", "site1", "site2", "north")),
     ("cut_from_root", "1"),
     ("cut_from_root", "2"),
     ("partition_inbound", "cell_leader"),
@@ -205,7 +206,7 @@ def create_scenarios(seed: int) -> dict[str, Scenario]:
             **learning,
         ),
         "cell_gateways": Scenario(
-            [*shuffle_faults(GATEWAY_FAULTS), *RESTORES],
+            [*shuffle_faults([*GATEWAY_FAULTS, ("move", "west"), ("move", "east")]), *RESTORES],
             cell_count=2,
             box_count=3,
             other_box_count=3,

@@ -20,6 +20,7 @@ from lomara.simulation.faults.disks import wipe_disk
 
 NEW_BOX_COUNT = 4
 LEADER_KILL_COUNT = 3
+MAX_MOVE_SECONDS = 2.0  # About the longest lease.
 CHANGE_LEAD_VERSION_COUNT = 4
 OPTIMIZERS = (
     {"name": "fedavgm", "learning_rate": 0.5, "momentum": 0.8},
@@ -208,7 +209,25 @@ async def cut_cell_from_root(session: Session, cell: str) -> None:
         session.injector.end_fault("partition", [node])
 
 
+async def move_site(session: Session, site: str) -> None:
+    """Move it to the next cell, and kill a leader that takes part while the move is under way."""
+    api, path = session.api, f"/v1/sites/{site}/cell"
+    source = (await api.get_json(path))["cell"]
+    target = (source + 1) % session.injector.cluster.config.cell_count
+    process = await _find_leader_process(session, str(random.choice((0, source, target))))
+    await api.request("PUT", path, json.dumps({"cell": target}).encode())
+    await asyncio.sleep(random.uniform(0, MAX_MOVE_SECONDS))
+    process.kill()
+
+    async def has_arrived() -> bool:
+        return await api.get_json(path) == {"site": site, "cell": target, "target_cell": None}
+
+    await wait_until(f"{site} is in cell {target}", has_arrived)
+    await session.wait_for_progress()
+
+
 OPERATIONS = {
+    "move": move_site,
     "kill_leader": kill_cell_leader,
     "pause_leader": pause_cell_leader,
     "cut_from_root": cut_cell_from_root,

@@ -5,7 +5,12 @@ import pytest
 from independent import checker
 from independent.scenario import Scenario, run_scenario
 
-FAULTS = [("kill_leader", "1"), ("partition", "cell_leader"), ("pause_leader", "0")]
+FAULTS = [
+    ("kill_leader", "1"),
+    ("partition", "cell_leader"),
+    ("pause_leader", "0"),
+    ("move", "site1"),
+]
 
 
 @pytest.mark.slow

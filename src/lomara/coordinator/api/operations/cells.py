@@ -42,7 +42,9 @@ def set_site_cell(call: Call) -> Change:
         return Change(commands, site, f"{cell=}", SiteCell(site, cell), is_audited=False)
     if call.identity.role != "operator":
         raise LomaraError("forbidden", "only an operator may choose a site's cell")
-    return Change([AssignSite(site, cell)], site, f"{cell=}", SiteCell(site, cell))
+    owner = state.get_site_cell(site)
+    response = SiteCell(site, owner, None if cell == owner else cell)
+    return Change([AssignSite(site, cell)], site, f"{cell=}", response, is_response_stored=True)
 
 
 QUERIES: tuple[Query, ...] = (get_site_cell,)
