@@ -142,7 +142,7 @@ def test_restored_backup_continues_with_its_pending_updates(cluster, client, tmp
     wait_until(lambda: len(client.list_pending_leases("saved").leases) == 2)
     pending = client.list_pending_leases("saved").leases
     create_backup(client, tmp_path / "backup")
-    client.admin.set_revocation("box", "c")
+    client.admin.set_revocation("box", "a")
 
     cluster.stop_nodes(cluster.node_names)
     for name in cluster.node_names:
@@ -152,7 +152,8 @@ def test_restored_backup_continues_with_its_pending_updates(cluster, client, tmp
     cluster.wait_until_ready()
 
     assert client.list_pending_leases("saved").leases == pending
-    client.admin.set_revocation("box", "c", revoked=False)
+    assert [box.is_revoked for box in client.get_site("north").list_boxes()] == [True, False]
+    client.admin.set_revocation("box", "a", revoked=False)
     client.get_site("south").resume()
     wait_for_versions(client, "saved", 3)
     client.cancel_task("saved")

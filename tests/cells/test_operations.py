@@ -1,9 +1,12 @@
-"""An operator adds a cell to a running cluster, and moves a site that has only the shared port."""
+"""What an operator does to a running cluster with cells."""
 
 import contextlib
+import json
+import shutil
 import subprocess
 import sys
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 from support.cell_clusters import (
@@ -16,9 +19,15 @@ from support.gateways import Gateway
 from support.waiting import wait_until
 
 from lomara.config import NODE_FILE_NAME, NodeSettings, NodeSpec
+from lomara.consensus.log import RECOVERY_EPOCH_INCREMENT
+from lomara.consensus.snapshots import Seed
+from lomara.core.cluster.access_record import ACCESS_RECORD_FILE_NAME
+from lomara.deployment.backup import create_backup, restore_backup
 from lomara.deployment.initialize import create_cluster
 from lomara.deployment.local import LocalCluster
 from lomara.deployment.ports import PortAllocator
+from lomara.leadership.formats import decode_snapshot
+from lomara.protocol.errors import LomaraError
 from lomara.runtime.toml import load_toml, save_toml
 
 pytestmark = pytest.mark.slow
@@ -68,3 +77,82 @@ def test_site_with_a_gateway_moves_to_an_added_cell(tmp_path):
         assert "add_cells" in [entry.action for entry in client.admin.get_audit_log()]
         status = run_command("status", *profile)
         assert "cell leader epoch sites" in " ".join(status.stdout.lower().split())
+
+
+def test_restore_keeps_a_later_min_sum_size_of_another_cells_site(tmp_path):
+    cluster = LocalCluster.create(tmp_path / "cluster", coordinator_count=1, cell_count=2)
+    node_directory = cluster.get_node_directory("node0")
+    with cluster, cluster.create_client() as client:
+        gateway = Gateway(cluster, client, tmp_path / "gateway", "north", min_sum_size=2)
+        create_backup(client, tmp_path / "backup")
+        gateway.start()
+        gateway.kill()
+        record_path = node_directory / ACCESS_RECORD_FILE_NAME
+        wait_until(lambda: json.loads(record_path.read_text())["rules"]["gateway_sites"], 10)
+    shutil.rmtree(node_directory / "data")
+
+    restore_backup(tmp_path / "backup", cluster.directory)
+
+    seed = msgspec.msgpack.decode((node_directory / "data/seed").read_bytes(), type=Seed)
+    states = [decode_snapshot(x)[0] for x in (seed.snapshot, *seed.cell_snapshots)]
+    assert [state.gateway_sites for state in states] == [{}, {"north": 2}]
+    smaller = LocalCluster.create(tmp_path / "smaller", coordinator_count=1)
+    with contextlib.closing(smaller), pytest.raises(LomaraError, match="the backup has 2 cells"):
+        restore_backup(tmp_path / "backup", smaller.directory)
+
+
+def test_node_is_added_and_another_removed_in_every_cell(tmp_path):
+    cluster = LocalCluster.create(tmp_path / "cluster", 1, aggregator_count=2, cell_count=2)
+    directory = ("--directory", cluster.directory.path)
+    with cluster, cluster.create_client() as client, run_agents(client, tmp_path):
+        submit_task(client, "task")
+        wait_for_versions(client, "task", 2)
+        client.get_site("south").pause()
+        wait_until(lambda: len(client.list_pending_leases("task").leases) == 2)
+        pending_leases = client.list_pending_leases("task").leases
+
+        assert run_command("cluster", "add", "node2", *directory).returncode == 0
+        cluster.start_node("node2")
+        cluster.wait_until_ready()
+        assert (
+            run_command(
+                "cluster", "drain", "node0", "--profile", client.profile.credentials.directory
+            ).returncode
+            == 0
+        )
+        assert run_command("cluster", "remove", "node1", *directory).returncode == 0
+        for name in ("node0", "node1"):
+            for path in cluster.get_node_directory(name).glob("data/**/blobs/*"):
+                path.unlink(missing_ok=True)
+        client.get_site("south").resume()
+        wait_for_versions(client, "task", 2)
+
+        client.cancel_task("task")
+        assert set(pending_leases) < set(assert_versions_are_exact(client, "task"))
+
+
+def test_forced_recovery_continues_every_cell(tmp_path):
+    cluster = LocalCluster.create(tmp_path / "cluster", cell_count=2)
+    with cluster, cluster.create_client(60) as client, run_agents(client, tmp_path):
+        submit_task(client, "task")
+        wait_for_versions(client, "task", 2)
+        client.pause_task("task")
+        wait_until(lambda: client.get_task("task").running_count == 0)
+        cluster.kill_nodes(["node1", "node2"])
+
+        recovery = (
+            "cluster",
+            "recover",
+            "--accept-data-loss",
+            "--directory",
+            cluster.directory.path,
+        )
+        wait_until(lambda: run_command(*recovery).returncode == 0)
+        cluster.start()
+        status = cluster.wait_until_ready()
+        client.resume_task("task")
+        wait_for_versions(client, "task", 3)
+
+        assert min(cell.epoch for cell in status.cells) > RECOVERY_EPOCH_INCREMENT
+        client.cancel_task("task")
+        assert_versions_are_exact(client, "task")

@@ -82,7 +82,12 @@ class AccessRecorder:
         self._node = node
         self._post_to_coordinator = post_to_coordinator
         self._path = node.directory / ACCESS_RECORD_FILE_NAME
-        self._initial_position = self._read_position()
+        initial_record = self._read_record()
+        self._initial_position = initial_record.position if initial_record else LogPosition()
+        # The min_sum_size of each site, for those whose gateways link to another cell.
+        self.other_gateway_sites = dict(
+            initial_record.rules.gateway_sites if initial_record else {}
+        )
         self._saved: AccessRecord | None = None  # The last one that this process wrote.
         self._update_count = 0
         self._change_count = 0
@@ -229,16 +234,21 @@ class AccessRecorder:
     def _list_node_names(self) -> tuple[str, ...]:
         return tuple(node.name for node in self._node.cluster.nodes)
 
-    def _read_position(self) -> LogPosition:
+    def _read_record(self) -> AccessRecord | None:
         with contextlib.suppress(OSError, msgspec.DecodeError):  # The next record replaces it.
-            return msgspec.json.decode(self._path.read_bytes(), type=AccessRecord).position
-        return LogPosition()
+            return msgspec.json.decode(self._path.read_bytes(), type=AccessRecord)
+        return None
 
     def _create_update(self) -> AccessUpdate:
         state = self._driver.controller.state
         self._update_count += 1
         update_count = self._update_count if self._driver.is_leader else 0
         record = AccessRecord(1, state.wall_time, copy_access_rules(state))
+        record.rules.gateway_sites |= {
+            site: size
+            for site, size in self.other_gateway_sites.items()
+            if state.get_site_cell(site) != state.cell
+        }
         record.recovered_positions = list(state.recovered_positions or ())
         position = LogPosition(state.epoch, state.time, update_count)
         return AccessUpdate(position, state.wall_time_origin, record)

@@ -224,7 +224,7 @@ def restore_backup(
     if not accept_lost_revocations:
         access.check_records()
     access.check_node_list()
-    access.update_state()
+    access.update_state(states[1:])
     # An interrupted restore must leave nodes that cannot start as an empty cluster.
     for node in cluster.coordinators:
         (data_directories[node.name] / BOOTSTRAP_FILE_NAME).unlink(missing_ok=True)

@@ -1,5 +1,6 @@
 """Decides from which access records a restore takes its rules, and whether they are current."""
 
+from collections.abc import Sequence
 from datetime import datetime, timedelta
 from pathlib import Path
 from typing import TypeVar
@@ -209,8 +210,17 @@ class RestoredAccess:
         is_own = self._is_own(self._sources[-1])
         return is_own and identity.is_revoked(self._merge_rules().revoked)
 
-    def update_state(self) -> None:
-        apply_access_rules(self._state, self._merge_rules())
+    def update_state(self, cell_states: Sequence[ClusterState] = ()) -> None:
+        """The other cells get the rules too, because they serve boxes before the root leads."""
+        root = self._state
+        apply_access_rules(root, self._merge_rules())
+        rules = replace(copy_access_rules(root), token_digests=[], user_names=[])
+        for state in cell_states:
+            sites = [
+                site for site in rules.gateway_sites if state.get_site_cell(site) == state.cell
+            ]
+            sizes = {site: root.gateway_sites.pop(site, 1) for site in sites}
+            apply_access_rules(state, replace(rules, gateway_sites=sizes))
 
     def save_restore(self, epoch: int) -> None:
         """Record that the updated state begins a history at `epoch`."""

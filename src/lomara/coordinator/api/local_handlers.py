@@ -51,6 +51,7 @@ FLEET_PATH = "/v1/internal/fleet"
 PROBE_TIMEOUT_SECONDS = 0.7
 STATUS_TIMEOUT_SECONDS = 2.0  # After this, the status comes from the local replica.
 MIN_SAMPLE_INTERVAL_SECONDS = 0.5
+GATEWAY_SITE_POLL_SECONDS = 1.0
 DOWNLOAD_CONFIRMATION_SECONDS = 8.0  # For which a download in progress waits for a leader.
 
 SAMPLE_INTERVAL_SECONDS = 10.0  # Cluster seconds.
@@ -98,6 +99,13 @@ class LocalHandlers:
     async def _find_demoted_name(self) -> str:
         statuses = await self._supervisors.get_statuses([self._node.spec])
         return next((status.demoted_name for status in statuses.values()), "")
+
+    async def record_gateway_sites(self) -> None:
+        """Only the root's access record is saved, so it must have the other cells' sites too."""
+        recorder = self._forwarder.access_recorder
+        while True:
+            recorder.other_gateway_sites |= await self._endpoints.list_gateway_sites()
+            await asyncio.sleep(GATEWAY_SITE_POLL_SECONDS)
 
     async def record_shares(self) -> None:
         envelope = Envelope(cluster_operations.sample_shares.__name__, identity=None)

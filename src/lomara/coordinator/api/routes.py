@@ -195,6 +195,7 @@ class _ApiServer:
         tasks.start(hand_over_to_preferred_leader(driver, self._node, local.list_followers))
         if self._node.cell == ROOT_CELL:
             tasks.start(local.record_shares())
+            tasks.start(local.record_gateway_sites())
             tasks.start(self._forwarder.archiver.run())
             tasks.start(self._forwarder.access_recorder.run())
         yield

@@ -84,6 +84,15 @@ class EndpointDirectory:
             endpoints.gateway_authority = self._node.credentials.client_authority_path.read_text()
         return endpoints
 
+    async def list_gateway_sites(self) -> dict[str, int]:
+        """Return the min_sum_size of each site with gateways, in the other cells that answer."""
+        sizes: dict[str, int] = {}
+        for cell in self._cells.list_cells():
+            with contextlib.suppress(LomaraError):
+                gateways = (await self._fetch_workers(cell)).gateways
+                sizes |= {site: item.min_sum_size for site, item in gateways.items()}
+        return sizes
+
     async def _add_other_cells(
         self, endpoints: api.Endpoints, state: ClusterState, identity: Identity
     ) -> None:
