@@ -171,7 +171,7 @@ FACTORS = {
         "moved_site": Feature(
             lambda record: set(record.site_cells.values()) == {1},
             cell_count=2,
-            training_events={4: move_site},
+            upload_events={1: move_site},
         ),
     },
     "sample_limit": {

@@ -86,6 +86,7 @@ def run_case(case: Case, directory: Path) -> RunRecord:
         specs = [msgspec.convert(case.create_spec(name), TaskSpec) for name in case.task_names]
         client.submit_tasks([(spec, create_model(case.seed, spec.name)) for spec in specs])
         _pace_training(case, cluster, client, marker_directory)
+        wait_until(lambda: all(client.admin.get_site_cell(x).target_cell is None for x in SITES))
         return RunRecord(
             case.seed,
             {name: _read_task(case, client, name) for name in case.task_names},
