@@ -168,7 +168,7 @@ class MockFleet:
         self._slot_counts = {}  # By box name.
         self._free_slot_counts = {}
         self._changed_boxes = set()  # Since check_slots.
-        self.egress_bytes = 0
+        self.ingress_bytes = self.egress_bytes = 0
         self.reports = SimpleNamespace(append=self._send_report)
         self._box_sites = {}
         self.population = Population(workload)
