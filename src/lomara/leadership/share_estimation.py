@@ -63,12 +63,12 @@ def forecast_outlook(
         for index, item in enumerate(specs)
     ]
     counts = estimate_entitlements(slot_count, claims, np.array([*maximums, supply.slot_count]))
-    demands = list(
-        zip(specs, [*(job.supply for job in jobs), supply], counts.tolist(), strict=True)
-    )
+    others: list[Demand] = []
+    if spec.max_staleness == 0:  # The forecast for any other task does not read them.
+        demands = zip(specs, (job.supply for job in jobs), counts.tolist(), strict=False)
+        others = [demand for demand in demands if demand[2] > 0]
     obstacle = find_obstacle(scheduler, requirements, supply_table.fleet)
-    others = [demand for demand in demands[:-1] if demand[2] > 0]
-    return _create_outlook(demands[-1], others, slot_count, obstacle)
+    return _create_outlook((spec, supply, float(counts[-1])), others, slot_count, obstacle)
 
 
 def get_outlook(

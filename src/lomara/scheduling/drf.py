@@ -2,9 +2,9 @@
 
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
-from dataclasses import dataclass
 
 import numpy as np
+from msgspec import Struct
 from numpy.typing import NDArray
 
 FloatArray = NDArray[np.float64]
@@ -12,8 +12,7 @@ FloatArray = NDArray[np.float64]
 _TOLERANCE = 1e-9
 
 
-@dataclass(frozen=True, slots=True)
-class Claim:
+class Claim(Struct, frozen=True, gc=False):
     """One task's stake in a consumer. A merged job is a consumer with several claims."""
 
     consumer: int

@@ -9,6 +9,7 @@ from typing import NamedTuple
 import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from lomara.core.boxes.site_rules import get_declared_capacity
 from lomara.core.state import Box, Lease
@@ -42,26 +43,45 @@ class HeldLease(Struct, gc=False):
         return self.run_seconds + now - self.change_time if self.uplink_mbps else self.run_seconds
 
 
+class JobChange(NamedTuple):
+    """How a list of jobs follows from the previous one."""
+
+    added_jobs: Sequence[JobState]
+    # For each job, its index in the previous list followed by added_jobs.
+    source_indexes: NDArray[np.intp]
+    compute_units: FloatArray  # Of each job.
+
+
+def compare_jobs(previous: Sequence[JobState], jobs: Sequence[JobState]) -> JobChange:
+    """A changed spec makes a new JobState, so the boxes that offer a known one stay the same."""
+    indexes = {job: index for index, job in enumerate(previous)}
+    added_jobs = [job for job in jobs if job not in indexes]
+    indexes |= {job: index for index, job in enumerate(added_jobs, len(previous))}
+    source_indexes = np.array([indexes[job] for job in jobs], dtype=np.intp)
+    return JobChange(added_jobs, source_indexes, np.array([job.compute_units for job in jobs]))
+
+
 class BoxGroup:
     """Boxes that differ only in their link rates, which are 0 in `capacity`."""
 
     def __init__(self, index: int, capacity: Capacity, jobs: Sequence[JobState]) -> None:
         self.index, self.capacity = index, capacity
         self.box_count = self.online_count = 0
-        self.set_jobs(jobs)
+        self.offered: FloatArray = np.zeros(0)  # 1 or 0, by job index.
+        self.change_jobs(compare_jobs((), jobs))
 
-    def set_jobs(self, jobs: Sequence[JobState]) -> None:
+    def change_jobs(self, change: JobChange) -> None:
         capacity = self.capacity
         offered = [
             job.compute_units <= capacity.compute_units and job.requirements.is_offered_by(capacity)
-            for job in jobs
+            for job in change.added_jobs
         ]
-        self.offered: FloatArray = np.array(offered, dtype=float)  # 1 or 0, by job index.
+        self.offered = np.append(self.offered, offered)[change.source_indexes]
         # A lease with over 1.5 slots' compute strands a slot, unless it counts as all of them.
-        fractions = np.array([job.compute_units for job in jobs]) / capacity.compute_units
+        fractions = change.compute_units / capacity.compute_units
         slot_counts = np.where(fractions < 1, fractions * capacity.slot_count, 1.0)
         self.preferences: FloatArray = self.offered / np.maximum(2 * slot_counts - 2, 1.0)
-        self.lease_count = min(capacity.slot_count, sum(offered))  # The most on one box.
+        self.lease_count = min(capacity.slot_count, int(self.offered.sum()))  # The most on one box.
 
 
 class BoxTime(Struct, gc=False, array_like=True):
@@ -163,9 +183,10 @@ class Fleet:
         self._census: Census | None = None
 
     def set_jobs(self, jobs: Sequence[JobState]) -> None:
+        change = compare_jobs(self.jobs, jobs)
         self.jobs, self.offering_counts = jobs, np.zeros(len(jobs))
         for group in self._groups.values():
-            group.set_jobs(jobs)
+            group.change_jobs(change)
             self.offering_counts += group.online_count * group.offered
 
     def update_box(self, box: Box) -> BoxState:
