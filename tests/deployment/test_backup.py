@@ -163,3 +163,25 @@ def test_delayed_backup_keeps_another_that_has_filled_its_directory(backup, tmp_
         create_backup(client, tmp_path / "monday")
 
     assert read_files(tmp_path / "monday") == read_files(backup[0])
+
+
+@pytest.mark.slow
+def test_archived_version_records_outlast_a_backup_and_a_restore(tmp_path: Path) -> None:
+    with LocalCluster.create(tmp_path / "original") as cluster, cluster.create_client() as client:
+        with run_training(cluster):
+            client.update_task(TASK_NAME, {"target_updates": 2, "max_versions": 90})
+            published = list(client.watch_task(TASK_NAME, timeout_seconds=200))
+        paths = (tmp_path / f"backup-{index}" for index in range(100))
+        backups = ((path, create_backup(client, path)) for path in paths)
+        path, state = next(item for item in backups if item[1].tasks[TASK_NAME].archives)
+        expected = client.list_versions(TASK_NAME)
+    assert len(state.tasks[TASK_NAME].versions) < 50
+    assert [(x.number, x.digest, x.metrics) for x in expected[1:]] == [
+        (x.number, x.digest, x.metrics) for x in published
+    ]
+    cluster = LocalCluster.create(tmp_path / "restored")
+    restore_backup(path, cluster.directory)
+
+    with cluster, cluster.create_client() as client:
+        assert client.list_versions(TASK_NAME) == expected
+        assert client.get_version(TASK_NAME, 1) == expected[1]
