@@ -44,8 +44,8 @@ class Meter:
 
         return call_timed
 
-    def _time_plan(self) -> Iterator[object]:
-        decisions = self._plan()
+    def _time_plan(self, should_stop) -> Iterator[object]:
+        decisions = self._plan(should_stop)
         while True:
             start_time = time.perf_counter()
             decision = next(decisions, None)

@@ -215,7 +215,7 @@ def test_scheduler_failure_leaves_the_leader_able_to_commit(monkeypatch, caplog)
     """Term ends on any exception other than LomaraError."""
     fuzzer = Fuzzer(0)
     fuzzer.submit_task()
-    monkeypatch.setattr(fuzzer.leader.scheduler, "plan", lambda: (1 / 0 for _ in range(1)))
+    monkeypatch.setattr(fuzzer.leader.scheduler, "plan", lambda _: (1 / 0 for _ in range(1)))
     fuzzer.leader.plan()
     assert fuzzer.leader.scheduler_guard.failure_count == 1
     caplog.clear()

@@ -3,7 +3,14 @@
 from msgspec.structs import replace
 from support.leader import Leader
 
-from lomara.core.commands import AdvanceTime, ChangeTask, ExpireLeases, SubmitTask
+from lomara.core.commands import (
+    AdvanceTime,
+    ChangeTask,
+    ExpireLeases,
+    PreemptLease,
+    SubmitTask,
+    UpdateTask,
+)
 from lomara.leadership import expiry
 from lomara.leadership.gateways import create_round_deadlines
 from lomara.protocol import link
@@ -126,3 +133,26 @@ def test_gateway_gets_only_changed_deadlines_and_a_changed_job_at_once():
     known = {}
     controller.connect(link.LinkHello(info, session, 0.0))
     assert receive_deadlines() == 501
+
+
+def test_step_that_only_revokes_leases_ends_when_its_time_is_up():
+    leader = Leader()
+    for index in range(20):
+        leader.join_box(f"box{index}")
+    controller = leader.controller
+    controller.apply(UpdateTask("task", {"train_seconds": 500, "round_seconds": 600}, None))
+    leader.collect_orders(link.GrantLeases, 5)
+    submit_tasks(leader, ["late"])
+    controller.apply(UpdateTask("late", {"train_seconds": 10, "round_seconds": 60}, None))
+    controller.apply(ChangeTask("task", "pause"))
+    revocation_counts = []
+
+    for _ in range(600):
+        controller.advance(controller.state.time + 0.25)
+        for node in leader.sessions:
+            leader.report(node)
+        controller.plan(should_stop=lambda: True)
+        commands = controller.take_output()[0]
+        revocation_counts.append(sum(isinstance(x, PreemptLease) for x in commands))
+
+    assert max(revocation_counts) == 1

@@ -70,7 +70,7 @@ def test_failing_solver_is_reported_and_leasing_continues_on_an_estimate(monkeyp
 def test_failed_plan_is_reported_and_leasing_continues(monkeypatch):
     replicas = Replicas()
     replicas.submit_task("a")
-    monkeypatch.setattr(replicas.leader.scheduler, "plan", lambda: 1 / 0)
+    monkeypatch.setattr(replicas.leader.scheduler, "plan", lambda _: 1 / 0)
 
     assert replicas.run_for(5) == BOX_COUNT
     assert replicas.leader.scheduler_guard.failure_count == 1

@@ -360,9 +360,11 @@ class Controller:
         self.has_more_decisions = self.has_more_grants = False
         state, scheduler, granted_count = self.state, self.scheduler, len(self._granted)
         skip_count = 0
-        for decision in islice(self.scheduler_guard.plan(), MAX_DECISIONS_PER_PLAN):
+        for decision in islice(self.scheduler_guard.plan(should_stop), MAX_DECISIONS_PER_PLAN):
             if not isinstance(decision, GrantLease):
                 self._apply_decision(decision)
+                if isinstance(decision, PreemptLease) and should_stop():
+                    break
                 continue
             job = state.jobs[decision.job]
             upload_worker = self._choose_upload_worker(job, decision)

@@ -45,11 +45,11 @@ class SchedulerGuard(StateObserver):
             raise LomaraError("unavailable", f"the scheduler failed: {self.last_error!r}")
         return self.scheduler
 
-    def plan(self) -> Iterator[Command]:
+    def plan(self, should_stop: Callable[[], bool]) -> Iterator[Command]:
         """Yield the scheduler's decisions, until it fails in planning or in a notification."""
         scheduler = self.get_scheduler()
         try:
-            for decision in scheduler.plan():
+            for decision in scheduler.plan(should_stop):
                 yield decision
                 if self.scheduler is not scheduler:
                     return

@@ -118,8 +118,11 @@ class Scheduler(SchedulingObserver):
             box.times[self.jobs[job_name].training_time] = box_time
             box.time_expiry_time = min(box.time_expiry_time, box_time.expiry_time)
 
-    def plan(self) -> Iterator[Decision]:
-        """Yield the decisions that are due. The caller applies each one before it resumes."""
+    def plan(self, should_stop: Callable[[], bool] = lambda: False) -> Iterator[Decision]:
+        """Yield the decisions that are due. The caller applies each one before it resumes.
+
+        It calls should_stop between the visits that decide nothing, when the caller cannot.
+        """
         self.follow()
         now, planner, queue, jobs = self.state.time, self.planner, self._queue, self.fleet.jobs
         self.has_pending_work = planner.has_pending_step
@@ -139,7 +142,11 @@ class Scheduler(SchedulingObserver):
             yield from decisions
             if box:
                 queue.record_visit(box, not decisions, now)
-            if not decisions and (idle_visit_count := idle_visit_count + 1) > MAX_IDLE_VISIT_COUNT:
+            if decisions:
+                continue
+            idle_visit_count += 1
+            # The next plan repeats the last visit, so only a second one is progress.
+            if idle_visit_count > MAX_IDLE_VISIT_COUNT or (should_stop() and idle_visit_count > 1):
                 return
         self.has_pending_work = planner.has_pending_step
 

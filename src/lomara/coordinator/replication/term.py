@@ -14,6 +14,7 @@ from lomara.consensus.log import RECOVERY_EPOCH_INCREMENT, LeadershipLost, Repli
 from lomara.coordinator.links.sender import FrameSender
 from lomara.coordinator.links.workers import WorkerLink
 from lomara.coordinator.replication.snapshots import SnapshotWriter
+from lomara.coordinator.replication.write_priority import WritePriority
 from lomara.coordinator.site_hours import list_clock_commands
 from lomara.core.commands import RecordResignation, RestoreBackup, SetCopyCount, SetZones
 from lomara.leadership.controller import Controller
@@ -33,6 +34,7 @@ BATCH_CPU_SECONDS = 0.08
 # The real seconds of a planning step, and of the pause for I/O before the next.
 PLAN_STEP_SECONDS = 0.02
 PLAN_PAUSE_SECONDS = 0.001
+SHORT_STEP_SECONDS = 0.004  # While writes have priority.
 MAX_STEPS_PER_APPEND = 6  # Bounds the size of the next batch.
 # Commits vary in duration, and one that is slightly early must not postpone a frame to the next.
 FRAME_INTERVAL_TOLERANCE = 0.75
@@ -61,7 +63,7 @@ class Term:
         self._wakeup = asyncio.Event()
         self._urgent_wakeup = asyncio.Event()  # A caller waits for the next batch.
         self._commit_waiters: list[asyncio.Future[bool]] = []
-        self._urgent_count = 0  # Those of _commit_waiters that are writes.
+        self._write_priority = WritePriority()
         self._capacity_waiters: deque[asyncio.Future[None]] = deque()
         self._batch_cpu_time = time.thread_time()
         self._batch_plan_seconds = 0.0  # The CPU time of the open batch's planning steps.
@@ -144,12 +146,9 @@ class Term:
             self._wakeup.set()
             if is_urgent:
                 self._request_batch()
-            self._urgent_count += is_urgent
-            try:
-                if await waiter:
-                    return
-            finally:
-                self._urgent_count -= is_urgent
+                self._write_priority.record_write(asyncio.get_running_loop().time())
+            if await waiter:
+                return
         raise LomaraError(
             "no_quorum", f"no quorum: {self._config.name} lost leadership; the outcome is unknown"
         )
@@ -234,18 +233,25 @@ class Term:
             self._next_wall_clock_time = now + WALL_CLOCK_INTERVAL_SECONDS
             for command in list_clock_commands(state, time.time()):
                 controller.apply(command)
+        self._write_priority.update(now, controller.has_more_decisions)
         self._run_step(controller.plan)
+
+    def _get_pause_seconds(self) -> float:
+        return PLAN_STEP_SECONDS if self._write_priority.is_active else PLAN_PAUSE_SECONDS
 
     def _balance_planning(self) -> None:
         """Grant for as long as this batch's reports took. A burst of sums would idle the fleet."""
+        if self._write_priority.is_active:
+            return
         report_seconds = min(time.thread_time() - self._batch_cpu_time, BATCH_CPU_SECONDS)
         while self._controller.has_more_grants and self._batch_plan_seconds < report_seconds:
             self._run_step(self._controller.plan_leases)
 
     def _run_step(self, plan: Callable[[Callable[[], bool]], None]) -> None:
         start_cpu_time = time.thread_time()
-        # The step starts at its first grant, so that the solver before it cannot starve leasing.
-        get_end_time = cache(lambda: time.perf_counter() + PLAN_STEP_SECONDS)
+        # The step starts at its first box, so that the solver before it cannot starve leasing.
+        step_seconds = SHORT_STEP_SECONDS if self._write_priority.is_active else PLAN_STEP_SECONDS
+        get_end_time = cache(lambda: time.perf_counter() + step_seconds)
         try:
             plan(lambda: get_end_time() < time.perf_counter())
         except LomaraError:
@@ -265,9 +271,7 @@ class Term:
             for _ in range(MAX_STEPS_PER_APPEND):
                 if not self._controller.has_more_grants:
                     break
-                # Each exchange of a request, and the append's own answer, would wait for a step.
-                seconds = PLAN_STEP_SECONDS if self._urgent_count else PLAN_PAUSE_SECONDS
-                await asyncio.wait([append], timeout=seconds)
+                await asyncio.wait([append], timeout=self._get_pause_seconds())
                 if append.done() or not self.is_active:
                     break
                 self._advance_time()
