@@ -15,7 +15,8 @@ from lomara.protocol.errors import LomaraError
 
 def change_slices(context: Context, command: ChangeSlices) -> None:
     state, observer = context.state, context.observer
-    box = state.boxes[command.box]
+    if (box := state.boxes.get(command.box)) is None:
+        raise LomaraError("conflict", f"cannot apply {command}: the box is not in this cell")
     if reason := _find_refusal(box, command.uplink_mbps):
         raise LomaraError("conflict", f"cannot apply {command}: {reason}")
     suspended, resumed = [], []
