@@ -3,7 +3,9 @@
 import numpy as np
 import pytest
 from msgspec.structs import replace
+from support.scheduling import create_boxes, create_task, create_workload
 
+from lomara.core.commands import UpdateTask
 from lomara.protocol.box import Capacity
 from lomara.scheduling.division import (
     SAMPLE_SIZE_PER_DATASET,
@@ -66,3 +68,35 @@ def test_four_cells_keep_every_promise(name, hold_seconds):
     report = create_report(events, include_bound=False)
     assert [key for key, promise in report.promises.items() if promise.verdict == "broken"] == []
     assert report.worst_share >= 0.9
+
+
+def start_cells(box_count, **keys):
+    """Return a simulator of four cells, whose one task has rounds of 1,000 s and these keys."""
+    task = create_task("task", train_seconds=5, round_seconds=1000)
+    workload = create_workload([create_boxes(box_count)], [task], site_count=8)
+    simulator = Simulator(workload, cell_count=4)
+    simulator.run_until(0)
+    simulator.controller.apply(UpdateTask("task", keys))
+    return simulator
+
+
+@pytest.mark.parametrize("target_updates", ["all", 16])
+def test_round_ends_once_the_boxes_of_all_cells_reach_its_target(target_updates):
+    simulator = start_cells(16, target_updates=target_updates, max_staleness=0)
+
+    simulator.run_until(40)
+
+    versions = simulator.controller.state.tasks["task"].versions[1:]
+    assert [version.update_count for version in versions[:3]] == [16] * 3
+
+
+def test_one_lease_passes_through_every_cell_to_reach_the_minimum():
+    simulator = start_cells(12, max_leases=1, min_updates=12, target_updates=12)
+    simulator.run_until(10)
+
+    while simulator.timeline.now < 170:
+        simulator.run_until(simulator.timeline.now)
+        tasks = [cell.controller.state.tasks["task"] for cell in simulator.cells]
+        assert sum(task.running_count for task in tasks) <= 1
+
+    assert tasks[0].versions[-1].number >= 2

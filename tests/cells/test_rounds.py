@@ -314,3 +314,16 @@ def test_restore_of_all_logs_publishes_a_sealed_round_once(cells):
 
     assert cells.aggregate() == leases
     assert cells.list_versions() == [1, 1, 1]
+
+
+def test_recovery_waits_for_the_updates_of_a_cell_that_is_cut_off(cells):
+    """Otherwise it would discard updates that its preview has not listed."""
+    cells.submit()
+    cells.first.train("d")
+    cells.publish()
+    cells.first.train("d")
+    cells.root.apply(commands.SetUnreadableBlobs([cells.root.get_job().model_id], []))
+    cells.exchange(cells.first)
+
+    with pytest.raises(LomaraError, match="not every cell has listed"):
+        cells.root.apply(commands.RecoverTask("task"))

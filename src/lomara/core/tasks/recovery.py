@@ -74,6 +74,13 @@ def plan_recovery(state: ClusterState, task: Task) -> list[GroupRecovery]:
     job, name = state.jobs[task.job], task.spec.name
     if not _has_lost_job_state(state, job):
         return []
+    count = job.open_round.remote
+    if state.active_cells and (count is None or count.revision != job.revision):
+        raise LomaraError(
+            "unavailable",
+            f"not every cell has listed its pending updates of task {name!r} yet, so nothing was "
+            "changed; see `lomara status`",
+        )
     number, latest = find_model_version(state, task), get_latest_version(state, job)
     if number is None:
         raise LomaraError(
