@@ -207,6 +207,7 @@ class MockFleet:
         for item in order.leases:
             self._upload_workers[item.lease] = self.workers[item.upload_worker]
             item.deadline -= self._start_cluster_time
+            item.start_deadline -= self._start_cluster_time
         self.boxes.start_leases(order, order.terms.model.size)
         self.check_slots()
         self.last_grant_time = time.monotonic()

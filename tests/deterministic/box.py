@@ -4,7 +4,17 @@ import asyncio
 from dataclasses import dataclass
 
 from deterministic.environment import Machine, Socket
-from lomara.protocol.box import Evaluation, Hello, Receipt, Rejection, Release, Resolve, SetSlices
+from lomara.protocol.box import (
+    MAX_QUEUED_SECONDS,
+    QUEUED_GRANTS_FEATURE,
+    Evaluation,
+    Hello,
+    Receipt,
+    Rejection,
+    Release,
+    Resolve,
+    SetSlices,
+)
 from lomara.protocol.link import LeaseOrder, LeaseTerms, RevokeLease, WelcomeBox
 
 
@@ -25,6 +35,9 @@ class Box:
         self.capacity = capacity
         self.machine = Machine(name)
         self.running = {}
+        self.queued = {}  # Terms, order and expiry timer, by lease ID.
+        self.queued_start_count = 0
+        self.released_ids = set()  # Those that it released as uploaded.
         self.uploaded = set()
         self.seen = set()
         self.suspension_count = 0
@@ -36,6 +49,7 @@ class Box:
 
     def restart(self):
         """Running leases are lost; uploaded ones are on disk."""
+        self._drop_queued_grants()
         for lease_id in list(self.running):
             self.running.pop(lease_id).task.cancel()
         if self.socket:
@@ -57,6 +71,7 @@ class Box:
                 await self._receive_messages()
             except TimeoutError:
                 self.socket.close()
+            self._drop_queued_grants()
 
     async def _receive_messages(self):
         is_welcomed = False
@@ -72,7 +87,10 @@ class Box:
                         self._stop(lease_id)
                 case (LeaseTerms() as terms, LeaseOrder() as order) if is_welcomed:
                     self._set_slices(order.slices or {})
-                    self._start(terms, order)
+                    if order.follows:
+                        self._queue(terms, order)
+                    else:
+                        self._start(terms, order)
                 case SetSlices(slices) if is_welcomed:
                     self._set_slices(slices)
                 case RevokeLease(lease_id):
@@ -83,8 +101,38 @@ class Box:
 
     def _stop(self, lease_id):
         self.seen.add(lease_id)
+        if item := self.queued.pop(lease_id, None):
+            item[2].cancel()
         if lease := self.running.pop(lease_id, None):
             lease.task.cancel()
+            self._start_successor(lease_id)
+
+    def _queue(self, terms, order):
+        assert QUEUED_GRANTS_FEATURE in self.capacity.features
+        if order.lease not in self.seen and order.lease not in self.queued:
+            loop = asyncio.get_running_loop()
+            timer = loop.call_later(MAX_QUEUED_SECONDS, self._drop_queued_grant, order.lease)
+            self.queued[order.lease] = (terms, order, timer)
+            if order.follows not in self.running:
+                self._start_successor(order.follows)
+
+    def _start_successor(self, lease_id):
+        for terms, order, timer in list(self.queued.values()):
+            if order.follows == lease_id and lease_id in self.released_ids:
+                del self.queued[order.lease]
+                timer.cancel()
+                self.queued_start_count += 1
+                self._start(terms, order)
+            elif order.follows == lease_id:
+                self._drop_queued_grant(order.lease)
+
+    def _drop_queued_grant(self, lease_id):
+        self._stop(lease_id)
+        self.send(Release(lease_id, "revoked"))
+
+    def _drop_queued_grants(self):
+        for lease_id in list(self.queued):
+            self._stop(lease_id)
 
     def _set_slices(self, slices):
         assert self.capacity.max_suspended_leases or not slices
@@ -100,6 +148,7 @@ class Box:
     def _start(self, terms, order):
         if order.lease in self.seen:
             return
+        assert order.lease not in self.queued, "a queued lease was granted before its start"
         self.seen.add(order.lease)
         tasks = [member.task for member in terms.members]
         self.cluster.auditor.record_grant(order.lease, terms)
@@ -130,9 +179,12 @@ class Box:
             self.send(Evaluation(lease_id, 5, scalars))
         if not order.train or generator.random() < 0.05:
             self.send(Release(lease_id, "failed" if order.train else "evaluated"))
+            self._start_successor(lease_id)
             return
         self.uploaded.add(lease_id)
+        self.released_ids.add(lease_id)
         self.send(Release(lease_id, "uploaded"))
+        self._start_successor(lease_id)
         self.cluster.workers[order.upload_worker].accept_upload(self, terms, order)
         # Duplicates go to other workers, at any time before or after the receipt.
         while self.may_resend and generator.random() < 0.2:

@@ -338,6 +338,7 @@ def _summarize_seed(cluster_class: type, seed: int) -> Counter:
         passed=1,
         faults=cluster.fault_count,
         suspensions=sum(box.suspension_count for box in cluster.boxes),
+        queued_starts=sum(box.queued_start_count for box in cluster.boxes),
         epochs=cluster.store.epoch,
         receipts=sum(cluster.auditor.answers.values()),
         versions=sum(len(digests) - 1 for digests in cluster.auditor.digests.values()),

@@ -4,9 +4,12 @@ from collections import Counter
 
 from lomara.core.jobs.demand import compute_demand
 from lomara.core.jobs.dormancy import is_dormant
+from lomara.core.leases.states import QUEUED_STATES
 from lomara.core.state import ClusterState, Job
 from lomara.core.updates.limits import MAX_REJECTION_COUNT
 from lomara.core.updates.norm_sample import MAX_SAMPLE_SIZE
+
+RESOURCES = ("slot_count", "compute_units", "uplink_mbps")
 
 
 def validate_state(state: ClusterState) -> None:
@@ -19,12 +22,20 @@ def validate_state(state: ClusterState) -> None:
 def _validate_boxes(state: ClusterState) -> None:
     reserved_bytes = Counter()
     for box in state.boxes.values():
-        held = [lease for lease in box.leases.values() if lease.holding]
+        queued = [x for x in box.leases.values() if x.capacity_state in QUEUED_STATES]
+        successors = {lease.predecessor_id: lease for lease in queued}
+        links = {x.id: x.successor_id for x in box.leases.values() if x.successor_id}
+        assert links == {key: lease.id for key, lease in successors.items()}
+        assert len(links) == len(queued)
+        held = [lease for lease in box.leases.values() if lease.holding and lease not in queued]
         capacity = box.capacity
         active = [lease for lease in held if not lease.suspended]
-        assert box.free_slot_count == capacity.slot_count - sum(x.slot_count for x in active) >= 0
-        assert sum(x.compute_units for x in active) <= capacity.compute_units * (1 + 1e-8)
-        assert sum(x.uplink_mbps for x in active) <= capacity.uplink_mbps * (1 + 1e-8)
+        assert successors.keys() <= {lease.id for lease in active}
+        # Each queued lease may start at any time, so either of a pair may hold the slice.
+        pairs = [(lease, successors.get(lease.id, lease)) for lease in active]
+        used = {key: sum(max(getattr(x, key) for x in pair) for pair in pairs) for key in RESOURCES}
+        assert box.free_slot_count == capacity.slot_count - used["slot_count"] >= 0
+        assert all(used[key] <= getattr(capacity, key) * (1 + 1e-8) for key in RESOURCES)
         assert len(held) - len(active) <= capacity.max_suspended_leases
         tasks = [task for lease in held for task in lease.task_keys]
         assert len(tasks) == len(set(tasks)), f"{box.name} holds two leases of one task"
@@ -58,7 +69,10 @@ def _validate_jobs(state: ClusterState) -> None:
     for job in state.jobs.values():
         assert job.demand == compute_demand(state, job)
         assert len({state.tasks[name].versions[-1].number for name in job.tasks}) == 1
-        leases = [state.boxes[box].leases[lease_id] for box, lease_id in job.leases.items()]
+        items = [*job.leases.items(), *job.next_leases.items()]
+        leases = [state.boxes[box].leases[lease_id] for box, lease_id in items]
+        assert job.next_leases.keys() <= job.leases.keys()
+        assert job.queued_leases == {x.box: x.id for x in leases if x.capacity_state == "queued"}
         for name in job.tasks:
             assert state.tasks[name].job == job.name
             assert state.tasks[name].running_count == sum(lease.running for lease in leases)

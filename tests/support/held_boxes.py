@@ -48,7 +48,7 @@ class HeldHost(BoxHost):
 
 def submit_task(client, model=UPDATE, **fields):
     keys = {"dataset": "data", "trainer": "trainer", "train_seconds": 0, "round_seconds": 600}
-    client.submit_task(TaskSpec(name="task", tenant="tenant", **keys | fields), model)
+    client.submit_task(TaskSpec(tenant="tenant", **{"name": "task"} | keys | fields), model)
 
 
 async def start_box(stack, cluster, name, uplink_mbps, host, node=None, features=()):

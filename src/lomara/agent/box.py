@@ -13,9 +13,11 @@ from lomara.agent.connector import Connector, describe_error
 from lomara.agent.control import ControlConnection, encode_message
 from lomara.agent.lease import Lease, LeaseContext
 from lomara.agent.pacing import Link
+from lomara.agent.queued import QueuedGrants
 from lomara.agent.selection import CONNECTION_ERRORS, MIN_CONNECT_TIMEOUT_SECONDS, WorkerSelector
 from lomara.agent.work import BoxHost, Outcome
 from lomara.protocol.box import (
+    MAX_HELD_COUNT,
     MAX_UNANSWERED_COUNT,
     PROTOCOL_VERSION,
     BoxMessage,
@@ -89,6 +91,7 @@ class Box:
         self._connection: ControlConnection | None = None
         self._deferred_messages: list[BoxMessage] = []  # Produced between Hello and Welcome.
         self._leases: dict[str, Lease] = {}
+        self._queued = QueuedGrants(self._release_unstarted_lease)
         self._recent_lease_ids: deque[str] = deque(maxlen=_RECENT_LEASE_COUNT)
         self._recent_releases: deque[Release] = deque()  # To repeat in the next Hello.
         self._are_releases_accepted = False  # As in the latest Welcome.
@@ -116,6 +119,7 @@ class Box:
     async def drain(self) -> None:
         """Start no further lease, and wait for the running ones to end."""
         self._is_draining = True
+        self._queued.drop_grants()
         if self._leases:
             await asyncio.wait([lease.task for lease in self._leases.values()])
 
@@ -149,6 +153,7 @@ class Box:
         self._selector.require_gateway(is_required)
 
     def abandon_leases(self, is_affected: Callable[[Grant], bool]) -> None:
+        self._queued.drop_grants(is_affected)
         for lease in (*self._leases.values(), *self._unanswered.list_leases()):
             if is_affected(lease.grant):
                 lease.abandon()
@@ -194,6 +199,7 @@ class Box:
                 self.transfers.set_home_worker(None, None)
                 self.reconnect()
                 self._connection = None
+                self._queued.drop_grants()
                 selector.stop_gateway_search()
                 self._deferred_messages.clear()
             failure_count += 1
@@ -307,6 +313,9 @@ class Box:
             lease.move(grant.bulk_address)
         if self._is_draining or self._is_lease_known(lease_id):
             return
+        if grant.follows:
+            self._queue_grant(grant, grant.follows)
+            return
         reason = find_refusal(self.capacity, grant, self._list_slices({}))
         if reason := reason or self._host.find_refusal(grant):
             self._recent_lease_ids.append(lease_id)
@@ -316,6 +325,16 @@ class Box:
         self._host.record_lease_start(grant)
         max_uplink_mbps = get_max_uplink(self.capacity, grant.uplink_mbps, grant.is_uplink_fixed)
         self._leases[lease_id] = Lease(grant, max_uplink_mbps, self._context, self._release_lease)
+
+    def _queue_grant(self, grant: Grant, predecessor_id: str) -> None:
+        self._queued.add_grant(grant, self.clock)
+        if predecessor_id not in self._leases:  # It has ended while the grant was in transit.
+            outcomes = {release.lease: release.outcome for release in self._recent_releases}
+            self._start_successor(predecessor_id, outcomes.get(predecessor_id) == "uploaded")
+
+    def _start_successor(self, lease_id: str, is_uploaded: bool) -> None:
+        if grant := self._queued.take_successor(lease_id, is_uploaded):
+            self._handle_grant(grant)
 
     def _set_slices(self, slices: Slices) -> None:
         changes = {}
@@ -345,13 +364,19 @@ class Box:
     def _handle_revocation(self, lease_id: str) -> None:
         if lease_id in self._leases:
             self._leases[lease_id].stop("revoked")
+        elif lease_id in self._queued:
+            self._queued.drop_grant(lease_id)
         elif not self._is_lease_known(lease_id):  # Its Grant was lost.
-            self._recent_lease_ids.append(lease_id)
-            self._send_message(Release(lease_id, "revoked"))
+            self._release_unstarted_lease(lease_id)
+
+    def _release_unstarted_lease(self, lease_id: str) -> None:
+        self._recent_lease_ids.append(lease_id)
+        self._send_message(Release(lease_id, "revoked"))
 
     def _is_lease_known(self, lease_id: str) -> bool:
         return (
             lease_id in self._leases
+            or lease_id in self._queued
             or lease_id in self._unanswered
             or lease_id in self._recent_lease_ids
         )
@@ -374,6 +399,7 @@ class Box:
                 release.upload_bytes = lease.update_size
             self._retain_release(release)
             self._send_message(release)
+        self._start_successor(lease_id, lease.outcome == "uploaded")
         if lease.work is None:
             return
         if not lease.is_body_sent:  # Otherwise it may be acknowledged, whatever the outcome is.
@@ -384,7 +410,8 @@ class Box:
     def _retain_release(self, release: Release) -> None:
         """The cluster reuses capacity only after its release, so it has every earlier one."""
         self._recent_releases.append(release)
-        max_count = self.capacity.slot_count + self.capacity.max_suspended_leases
+        capacity = self.capacity  # Each slot can also have a queued lease.
+        max_count = min(2 * capacity.slot_count + capacity.max_suspended_leases, MAX_HELD_COUNT)
         while len(self._recent_releases) > max_count:
             self._recent_releases.popleft()
 

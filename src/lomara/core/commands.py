@@ -66,6 +66,7 @@ class GrantLease(Tagged):
     upload_worker: str = ""
     eligible_box_count: int = 0  # The boxes that can run the job, up to MIN_SAMPLE_SIZE.
     evaluation: VersionKey | None = None  # What the lease evaluates. None: it trains.
+    predecessor_id: str = ""  # The running lease behind which it is queued, if any.
 
 
 class MoveLease(Tagged):

@@ -18,7 +18,7 @@ from lomara.core.jobs import composition as jobs
 from lomara.core.jobs import demand
 from lomara.core.jobs.dormancy import is_dormant
 from lomara.core.leases import lifecycle as leases
-from lomara.core.leases import slices
+from lomara.core.leases import queued, slices
 from lomara.core.leases.reservations import reserve_members
 from lomara.core.rounds import publication
 from lomara.core.rounds import sealing as rounds
@@ -35,7 +35,10 @@ def apply_command(context: Context, command: commands.Command) -> None:
     state = context.state
     match command:
         case commands.GrantLease():
-            leases.grant_lease(context, command)
+            if command.predecessor_id:
+                queued.queue_lease(context, command)
+            else:
+                leases.grant_lease(context, command)
         case commands.ChangeSlices():
             slices.change_slices(context, command)
         case commands.DelayRound():
@@ -51,6 +54,8 @@ def apply_command(context: Context, command: commands.Command) -> None:
                 moves.export_drained_sites(context)
             for job in state.list_active_jobs():
                 rounds.advance_round(context, job)
+                if job.queued_leases:
+                    queued.revoke_unstartable_leases(context, job)
                 review_time = job.evaluation_review_time
                 if review_time is not None and review_time <= state.time:
                     demand.refresh_evaluations(context, job)
@@ -103,8 +108,10 @@ def apply_command(context: Context, command: commands.Command) -> None:
             tasks.submit_task(context, command)
         case commands.ChangeTask():
             tasks.change_task(context, command)
+            _review_queued_leases(context, command.task)
         case commands.UpdateTask(name, patch, from_version):
             changes.update_task(context, tasks.get_task(state, name), patch, from_version)
+            _review_queued_leases(context, name)
         case commands.RecoverTask(name):
             recovery.recover_task(context, tasks.get_task(state, name))
         case commands.PinVersion(name, number, is_pinned):
@@ -153,6 +160,11 @@ def apply_command(context: Context, command: commands.Command) -> None:
             assert_never(command)
     if state.peers:
         send_changes(context)
+
+
+def _review_queued_leases(context: Context, task_name: str) -> None:
+    if task := context.state.tasks.get(task_name):
+        queued.revoke_unstartable_leases(context, context.state.jobs[task.job])
 
 
 def _set_membership(names: list[str], name: str, is_member: bool) -> list[str]:

@@ -22,6 +22,12 @@ class StateObserver:
     def on_box_removed(self, box: Box) -> None:
         """The record of an offline box without leases was removed."""
 
+    def on_lease_queued(self, lease: Lease) -> None:
+        """The lease was granted behind a predecessor."""
+
+    def on_lease_dequeued(self, lease: Lease) -> None:
+        """The queued lease was revoked or lost, or on_lease_started follows."""
+
     def on_lease_started(self, lease: Lease) -> None:
         """The lease was granted, or its box reconnected and still holds it, maybe suspended."""
 

@@ -86,6 +86,8 @@ class Lease(Record):
     outage: OutageTime | None = None
     extension_seconds: float = 0.0  # The part of `deadline` that makes up for failed transfers.
     quantization: Quantization | None = None  # Its cap is upload_bytes.
+    predecessor_id: str = ""  # The lease behind which it is or was queued.
+    successor_id: str = ""  # The lease that is queued behind it now.
 
     def apply_capacity_event(self, event: states.CapacityEvent) -> None:
         try:
@@ -285,6 +287,10 @@ class Job(Struct):
     demand: JobDemand = "none"
     # A box may train unless it is in `leases` or `contributors`.
     leases: dict[str, str] = {}  # Lease ID by box name, in grant order.
+    # By box name: the successor of its lease in `leases`, which takes that position when that lease
+    # is removed. So a lease with a predecessor can be fresher than those after it.
+    next_leases: dict[str, str] = {}
+    queued_leases: dict[str, str] = {}  # Likewise, those of both whose capacity_state is "queued".
     contributors: set[str] = set()  # Boxes with an update of the latest model. Never iterated.
     optimizer_state_id: str | None = None
     optimizer_members: list[Member] = []
@@ -326,6 +332,11 @@ class Job(Struct):
     @property
     def expected_upload_bytes(self) -> int:
         return self.quantization.expected_bytes if self.quantization else self.upload_bytes
+
+    @property
+    def started_lease_count(self) -> int:
+        """Its leases that are not queued, whether they run or not."""
+        return len(self.leases) + len(self.next_leases) - len(self.queued_leases)
 
     @property
     def lease_limit(self) -> float:

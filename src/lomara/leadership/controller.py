@@ -326,7 +326,7 @@ class Controller:
         )
         if worker_name is None:
             self._allocator.record_refusal(job.name)
-        else:
+        elif not grant.predecessor_id:  # A queued lease's download is not due yet.
             self.credits.accounts[worker_name].record_grant()
         return worker_name
 
@@ -379,7 +379,7 @@ class Controller:
             decision.eligible_box_count = min(supply.box_count, MAX_SAMPLE_SIZE)
             if not self._apply_decision(decision):
                 continue
-            lease = state.boxes[decision.box].leases[job.leases[decision.box]]
+            lease = next(reversed(state.boxes[decision.box].leases.values()))
             self._granted.append(lease)
             self._expiry.add(lease)
             if should_stop():

@@ -152,7 +152,7 @@ def _is_minimum_sent(state: ClusterState, job: Job) -> bool:
 def _count_possible_boxes(state: ClusterState, job: Job) -> int:
     """Every lease that no longer runs may be a held update."""
     current = job.open_round
-    held_count = len(job.leases) - state.tasks[job.tasks[0]].running_count
+    held_count = job.started_lease_count - state.tasks[job.tasks[0]].running_count
     return current.box_count + held_count + (current.remote.held_count if current.remote else 0)
 
 

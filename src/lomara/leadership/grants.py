@@ -13,11 +13,13 @@ from lomara.core.jobs.patches import list_lease_patches
 from lomara.core.leases.extensions import get_extension_limit
 from lomara.core.leases.lifecycle import get_lease_jobs
 from lomara.core.leases.slices import list_changed_slices
+from lomara.core.leases.states import STOPPED_STATES
 from lomara.core.rounds.sealing import get_end_time
 from lomara.core.state import ClusterState, Lease, Worker
 from lomara.core.tasks.frozen import find_job_frozen
 from lomara.core.tasks.records import list_lease_records
 from lomara.core.updates.limits import create_limits
+from lomara.protocol.box import MAX_QUEUED_SECONDS
 from lomara.protocol.identifiers import FIRST_HISTORY_ID, UNASSIGNED_TASK_ID
 from lomara.protocol.limits import UpdateLimits
 from lomara.protocol.link import (
@@ -140,12 +142,17 @@ class GrantWriter:
         """
         state = self._state
         unsent_boxes = dict.fromkeys(resliced_boxes)
-        orders: dict[tuple[str, Hashable], GrantLeases] = {}
+        orders: dict[tuple[str, bool, Hashable], GrantLeases] = {}
         for lease in leases:
             box = state.boxes.get(lease.box)
-            if not lease.running or lease.suspended or box is None or box.worker is None:
+            if (
+                lease.capacity_state not in ("running", "queued")
+                or box is None
+                or box.worker is None
+            ):
                 continue
-            key = (box.worker, _get_terms_key(lease))
+            is_queued = lease.capacity_state == "queued"
+            key = (box.worker, is_queued, _get_terms_key(lease))
             order = orders.get(key)
             if order is None:
                 if (terms := self._find_terms(lease)) is None:
@@ -170,7 +177,11 @@ class GrantWriter:
                     max_extension_seconds=self._get_remaining_extension(lease),
                 )
             )
-        for (worker_name, _), order in orders.items():
+            if is_queued:
+                order.leases[-1].follows = lease.predecessor_id
+                order.leases[-1].start_deadline = lease.start_time + MAX_QUEUED_SECONDS
+        # A box drops a queued grant that arrives before its predecessor.
+        for (worker_name, _, _), order in sorted(orders.items(), key=lambda item: item[0][1]):
             yield worker_name, order
         slice_orders: defaultdict[str, SendSlices] = defaultdict(lambda: SendSlices({}))
         for box in filter(None, map(state.boxes.get, unsent_boxes)):
@@ -190,7 +201,7 @@ class GrantWriter:
         )
         return [
             *(DisconnectBox(box, number) for number, box in worker.displaced_connections.items()),
-            *(RevokeLease(lease.id) for lease in leases if lease.holding and not lease.running),
+            *(RevokeLease(lease.id) for lease in leases if lease.capacity_state in STOPPED_STATES),
             *(order for _, order in self.create_orders(recent, resliced_boxes)),
         ]
 

@@ -52,6 +52,10 @@ TENSOR_ORDER_FEATURE = "tensor_order"
 QUANTIZED_FEATURE = "quantized"
 FROZEN_TENSORS_FEATURE = "frozen_tensors"
 EXTENSION_FEATURE = "extension"  # The box may send Extend.
+# No task needs it. A box without it gets no Grant with `follows`.
+QUEUED_GRANTS_FEATURE = "queued_grants"
+# From the commit of a queued grant to its latest start. A cut-off box starts none after 10 s.
+MAX_QUEUED_SECONDS = 8.0
 
 
 class PrivacyRules(Struct, frozen=True, forbid_unknown_fields=True):
@@ -246,6 +250,8 @@ class Grant(Message, tag="grant"):
     patches: tuple[GrantedPatch, ...] | None = None
     quantization: Quantization | None = None  # With the `quantized` encoding.
     frozen: GrantedFrozen | None = None
+    follows: str | None = None  # It is queued, and starts when this lease is released as uploaded.
+    start_timeout_seconds: float = 0.0  # From receipt of a queued grant to its latest start.
 
     @property
     def bundle(self) -> str | None:

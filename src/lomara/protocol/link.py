@@ -354,6 +354,8 @@ class LeaseOrder(Record):
     ticket: str = ""  # For a gateway, which cannot sign one.
     discard_residual: bool = False
     max_extension_seconds: float = 0.0
+    follows: str | None = None  # The predecessor of a queued lease.
+    start_deadline: float = 0.0  # Of a queued lease, in cluster time.
 
 
 class GrantLeases(Tagged):

@@ -12,7 +12,7 @@ from lomara.scheduling import policy
 from lomara.scheduling.displacement import Displacement, get_value, is_excess
 from lomara.scheduling.estimates import expire_estimates
 from lomara.scheduling.evaluations import create_evaluation_offers
-from lomara.scheduling.fleet import BoxState
+from lomara.scheduling.fleet import BoxState, HeldLease
 from lomara.scheduling.idle_slots import keep_slot_idle
 from lomara.scheduling.jobs import JobState
 from lomara.scheduling.lag import FLOOR_PRIORITY, update_priority
@@ -55,7 +55,8 @@ class Dispatcher:
             return
         update_priority(job, now)
         is_open = job.is_below_limits = job.job.demand == "train" and job.accepts_lease
-        is_open = is_open and (job.lease_count < job.paced_lease_count or job.is_round_late(now))
+        is_paced = job.lease_count + job.queued_lease_count >= job.paced_lease_count
+        is_open = is_open and (not is_paced or job.is_round_late(now))
         if is_open and not job.is_open:
             job.search_count = -1
         job.is_open = is_open
@@ -63,23 +64,55 @@ class Dispatcher:
         self._priorities[job.index] = job.priority if is_open else 0.0
         self._slow_priorities[job.index] = job.priority * job.slow_box_weight if is_open else 0.0
 
-    def decide(self, box: BoxState, now: float) -> list[Decision]:
+    def decide_successor(
+        self, box: BoxState, ending: HeldLease, can_repeat: bool, end_time: float, now: float
+    ) -> tuple[GrantLease, JobState] | None:
+        """Return what `decide` would when `ending` ends at end_time, if that is just one grant.
+
+        With can_repeat, the job of `ending` has a version that the box may train next.
+        """
+        wake_time = box.wake_time
+        self._count_lease(ending, -1, now)
+        decisions = self.decide(box, end_time, ending, ending.job if can_repeat else None)
+        self._count_lease(ending, 1, now)
+        box.wake_time = wake_time
+        if len(decisions) == 1 and isinstance(grant := decisions[0], GrantLease):
+            return grant, self._all_jobs[grant.job]
+        return None
+
+    def _count_lease(self, held: HeldLease, sign: int, now: float) -> None:
+        for job, fraction in held.charges:
+            search_count = job.search_count
+            job.lease_count += sign
+            job.queued_slot_count += sign * held.lease.slot_count * fraction
+            self.update_job(job, now)
+            job.search_count = search_count
+
+    def decide(
+        self,
+        box: BoxState,
+        now: float,
+        ending: HeldLease | None = None,
+        repeatable_job: JobState | None = None,
+    ) -> list[Decision]:
         """Run the set of leases with the greatest value that lets every held lease finish."""
         if (empty := _get_capacity(box)) is None:
             return []
         if box.limit_expiry_time < now or box.speed_expiry_time < now or box.time_expiry_time < now:
             expire_estimates(box, now)
-        packing, held, challengers = _pack_held_leases(box, empty, now)
+        packing, held, challengers = _pack_held_leases(box, empty, ending, now)
         if excess := [work for work in held if is_excess(work)]:
             return _revoke_leases(box, excess)
         evaluations, offers = list[Work](), list[Work]()
         if box.evaluation_jobs:
             evaluations = create_evaluation_offers(self._state, box, self._all_jobs, now)
         if box.group.lease_count:
-            offers = self._add_offers(box, packing, evaluations, challengers, now)
+            offers = self._add_offers(box, packing, evaluations, challengers, repeatable_job, now)
         else:
             for offer in reversed(evaluations):
                 packing.add(offer)
+        if challengers and ending:
+            return []
         if challengers:
             displacement = Displacement(box, empty, packing, held, now)
             packing, revoked = displacement.choose(challengers, offers)
@@ -119,6 +152,7 @@ class Dispatcher:
         packing: Packing,
         evaluations: list[Work],
         challengers: list[Work],
+        repeatable_job: JobState | None,
         now: float,
     ) -> list[Work]:
         """Add offers by falling value to `packing`, or else to `challengers`. Return them all."""
@@ -147,7 +181,9 @@ class Dispatcher:
                 return offers
             else:
                 job, values[index] = self._jobs[index], 0.0
-                is_used = name in job.job.contributors or name in job.job.leases
+                is_used = name in job.job.contributors or (
+                    name in job.job.leases and job is not repeatable_job
+                )
                 if is_used or not (offer := create_offer(box, job, now)):
                     continue
                 offer.value = value
@@ -183,28 +219,46 @@ def _revoke_leases(box: BoxState, works: list[Work]) -> list[Decision]:
 
 
 def _get_capacity(box: BoxState) -> Packing | None:
-    """Return what the box's revoked leases leave, or None if the decision awaits their release."""
+    """Return what the box's revoked and queued leases leave, or None to await a release.
+
+    The predecessor of a queued lease keeps its slice, so the decision omits it too.
+    """
     capacity = box.capacity
     compute_units, uplink_mbps = capacity.compute_units * _SLACK, capacity.uplink_mbps * _SLACK
     empty = Packing(capacity.slot_count, compute_units, uplink_mbps, [])
+    queued_slot_count = 0
     for lease in box.box.leases.values():
-        if lease.holding and lease.id not in box.leases:
+        if lease.successor_id:
+            successor = box.box.leases[lease.successor_id]
+            queued_slot_count += max(lease.slot_count, successor.slot_count)
+            empty.compute_units -= max(lease.compute_units, successor.compute_units)
+            empty.uplink_mbps -= max(lease.uplink_mbps, successor.uplink_mbps)
+        elif lease.id not in box.leases and lease.capacity_state in (
+            "stopped",
+            "stopped_suspended",
+        ):
             if box.is_revoking or lease.suspended:
                 box.is_revoking = True
                 return None
             empty.slot_count -= lease.slot_count
             empty.compute_units -= lease.compute_units
             empty.uplink_mbps -= lease.uplink_mbps
+    if queued_slot_count:  # A slice that is too large could otherwise pass along a chain forever.
+        empty.slot_count -= queued_slot_count
+        fraction = 1 - queued_slot_count / capacity.slot_count
+        empty.uplink_mbps = min(empty.uplink_mbps, fraction * uplink_mbps)
     box.is_revoking = False
-    return empty
+    return empty if empty.slot_count or not queued_slot_count else None
 
 
 def _pack_held_leases(
-    box: BoxState, empty: Packing, now: float
+    box: BoxState, empty: Packing, ending: HeldLease | None, now: float
 ) -> tuple[Packing, list[Work], list[Work]]:
     """Keep the running leases, and resume those that fit. Also return all, and the other ones."""
     running, suspended, waiting = list[Work](), list[Work](), []
     for held in box.leases.values():
+        if held is ending or held.lease.successor_id:
+            continue
         work = create_remainder(box, held, now)
         # Losing a lease raises its job's lag, the more so if a long one may then miss its deadline.
         seconds = max(policy.HORIZON_SECONDS, held.planned_seconds / 2) if held.uplink_mbps else 0.0

@@ -29,6 +29,8 @@ class JobState:
         self.ledger = Ledger(now)
         self.lease_count = 0  # Running or suspended.
         self.evaluation_lease_count = 0  # Those of lease_count that do not train.
+        # What it gains when the queued leases replace their predecessors. Both may be negative.
+        self.queued_lease_count, self.queued_slot_count = 0, 0.0
         self.uploaded_boxes: dict[str, float] = {}  # The deadlines of updates without a receipt.
         self.uplink_mbps = 0.0  # The sum of its slices.
         self.charges = ((self, 1.0),)  # Shared by its leases.

@@ -155,7 +155,7 @@ def count_slots(job: JobState) -> float:
     started all of it, and too little whenever it has started less than is due. Jobs whose rounds
     are extended together will have more time than that, so their slots themselves count.
     """
-    slot_count, started = job.ledger.slot_count, job.started_seconds
+    slot_count, started = job.ledger.slot_count + job.queued_slot_count, job.started_seconds
     if job.is_synchronous and job.peer_wait_seconds == math.inf:
         return max(started / job.quota_seconds, min(slot_count, started / job.due_seconds))
     return slot_count

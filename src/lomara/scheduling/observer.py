@@ -6,6 +6,7 @@ from itertools import islice
 
 from lomara.core.jobs.demand import is_waiting_for_members
 from lomara.core.jobs.inputs import find_unreadable_inputs
+from lomara.core.leases.lifecycle import get_lease_jobs
 from lomara.core.observer import StateObserver, StopReason
 from lomara.core.state import Box, ClusterState, Job, Lease
 from lomara.protocol.box import Release
@@ -21,6 +22,7 @@ from lomara.scheduling.overruns import is_overrun
 from lomara.scheduling.planner import Planner, compute_task_weights
 from lomara.scheduling.preferences import record_participation
 from lomara.scheduling.queue import BoxQueue
+from lomara.scheduling.successors import SuccessorPlanner
 from lomara.scheduling.training_time import TrainingTime
 
 # Bounds the decisions that the end of one lease causes.
@@ -40,6 +42,7 @@ class SchedulingObserver(StateObserver):
         self._dispatcher = Dispatcher(state, [], self.jobs)
         self.planner = Planner(state, self.fleet, report_error)
         self._queue = BoxQueue(self.fleet, state.time)
+        self.successors = SuccessorPlanner(state)
         self._removed_job: JobState | None = None  # The last one, which a split may replace.
         self._are_jobs_changed = True
         self._are_jobs_added = False  # Unlike other changes, this leaves the last plan valid.
@@ -103,6 +106,15 @@ class SchedulingObserver(StateObserver):
         names = (name for name in job.pending_evaluations if name not in job.leases)
         self.on_evaluations_added(job, islice(names, _MAX_URGENT_BOX_COUNT))
 
+    def on_lease_queued(self, lease: Lease) -> None:
+        box = self.fleet.boxes[lease.box]
+        for job in self.successors.record_queuing(box, lease, self.jobs[lease.job]):
+            self._dispatcher.update_job(job, self.state.time)
+
+    def on_lease_dequeued(self, lease: Lease) -> None:
+        for job in self.successors.record_dequeuing(lease):
+            self._dispatcher.update_job(job, self.state.time)
+
     def on_lease_started(self, lease: Lease) -> None:
         now, box, job = self.state.time, self.fleet.boxes[lease.box], self.jobs.get(lease.job)
         charges = job.charges if job else self._find_charges(lease)
@@ -132,6 +144,7 @@ class SchedulingObserver(StateObserver):
             box.wake_time = now
         else:
             self._set_slice(held, lease.uplink_mbps, now)
+            self.successors.add_lease(box, held)
         if box.box.free_slot_count == 0:
             self._queue.changed.pop(box, None)  # A follower decides no box.
         for job, _ in charges:
@@ -231,7 +244,7 @@ class SchedulingObserver(StateObserver):
 
     def _record_failure(self, box: BoxState, lease: Lease) -> None:
         job = self.jobs.get(lease.job)
-        if job and job.job.leases.get(lease.box) == lease.id:  # Not a later job of the same name.
+        if job and get_lease_jobs(self.state, lease):  # Not a later job of its name.
             estimates.record_failure(box, lease.job, self.state.time)
             job.failure_count += 1
             job.failed_boxes.add(lease.box)

@@ -114,6 +114,15 @@ YOUNG_FRACTION = 0.1
 # Slices are not changed to shorten a lease by less than this fraction.
 SLICE_TOLERANCE = 0.03
 
+# Only a lease of at most this duration gets a queued successor. A longer one would gain under 1%.
+MAX_PREDECESSOR_SECONDS = 10.0
+# The successor is decided this long before the lease should end, which hides a short failover.
+EARLY_QUEUING_SECONDS = 3.0
+# Real seconds. It is decided this long before instead if a fresher version is due meanwhile.
+LATE_QUEUING_SECONDS = 0.4
+# A job at a limit on its leases moves to another box after this many leases on average.
+MEAN_CHAIN_LENGTH = 4
+
 # Running means cover about this many of a job's leases.
 HISTORY_LENGTH = 200
 # Shorter phases are mostly latency, and say little about speed.

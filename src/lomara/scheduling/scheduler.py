@@ -73,6 +73,8 @@ class Scheduler(SchedulingObserver):
             for lease in box.leases.values():
                 if lease.running:
                     self.on_lease_started(lease)
+                elif lease.capacity_state == "queued":
+                    self.on_lease_queued(lease)
         for job in state.jobs.values():
             self.on_evaluations_added(job, job.pending_evaluations)
         if saved is not None:
@@ -148,6 +150,12 @@ class Scheduler(SchedulingObserver):
             # The next plan repeats the last visit, so only a second one is progress.
             if idle_visit_count > MAX_IDLE_VISIT_COUNT or (should_stop() and idle_visit_count > 1):
                 return
+        # These come last, so they take no time from a leader that has free slots to fill.
+        for grant in self.successors.iterate_grants(self._dispatcher, now):
+            if grant:
+                yield grant
+            elif (idle_visit_count := idle_visit_count + 1) > MAX_IDLE_VISIT_COUNT:
+                return
         self.has_pending_work = planner.has_pending_step
 
     def follow(self) -> None:
@@ -221,6 +229,7 @@ class Scheduler(SchedulingObserver):
         self._dispatcher.upcoming_jobs = list_upcoming_jobs(jobs, now)
         self._dispatcher.last_start_jobs = list_last_start_jobs(jobs, now)
         self._queue.last_start_jobs = self._dispatcher.last_start_jobs
+        self.successors.refresh(jobs, now)
         planner.has_changes, self._are_delays_due = False, True
 
     def _record_samples(self, now: float) -> None:

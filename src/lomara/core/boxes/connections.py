@@ -15,11 +15,13 @@ from lomara.core.leases.lifecycle import (
     release_lease,
     restart_lease,
     revoke_lease,
+    start_successor,
     stop_lease,
 )
+from lomara.core.leases.queued import exceeds_max_leases
 from lomara.core.state import Box, ClusterState, Job, Lease, Worker
 from lomara.core.tasks.usage import record_disconnected_time
-from lomara.protocol.box import LeaseOutcome, Release
+from lomara.protocol.box import Hello, LeaseOutcome, Release
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.link import BoxJoined, BoxLeft, DisconnectBox, WelcomeBox, WorkerInfo
 
@@ -114,6 +116,8 @@ def join_box(context: Context, worker: Worker, report: BoxJoined) -> None:
 
     resumed = []
     releases = {release.lease: release for release in hello.releases}
+    for lease in [lease for lease in box.leases.values() if lease.successor_id]:
+        _settle_successor(context, box, lease, hello, releases.get(lease.id))
     for lease in list(box.leases.values()):
         # A worker without a leader takes no new upload, so an upload also follows the outage.
         if lease.outage and (lease.id in hello.running or lease.id in hello.uploaded):
@@ -156,6 +160,21 @@ def join_box(context: Context, worker: Worker, report: BoxJoined) -> None:
     context.observer.on_box_changed(box)
 
 
+def _settle_successor(
+    context: Context, box: Box, predecessor: Lease, hello: Hello, release: Release | None
+) -> None:
+    """A box drops its queued grants with its connection, unless it has started them."""
+    lease, now = box.leases[predecessor.successor_id], context.state.time
+    stop_lease(context, lease, "vanished", now)
+    if predecessor.id in hello.running:
+        _drop_lease(context, lease)
+        return
+    start_successor(context, box, predecessor)
+    if release and release.active_seconds:
+        start_time = predecessor.start_time + predecessor.suspended_seconds + release.active_seconds
+        lease.start_time = min(start_time, now)
+
+
 def _enforce_max_leases(context: Context, resumed: Lease) -> None:
     """Another lease may have replaced `resumed`. End the youngest if it is new, else `resumed`.
 
@@ -163,7 +182,7 @@ def _enforce_max_leases(context: Context, resumed: Lease) -> None:
     """
     state = context.state
     for job in get_lease_jobs(state, resumed):
-        if not (resumed.running and _exceeds_max_leases(state, job)):
+        if not (resumed.running and exceeds_max_leases(state, job)):
             continue
         leases = (state.boxes[box].leases[job.leases[box]] for box in reversed(job.leases))
         youngest = next((x for x in leases if x.running and x.is_interruptible), None)
@@ -178,12 +197,8 @@ def _enforce_max_leases(context: Context, resumed: Lease) -> None:
             revoke_lease(context, youngest)
 
 
-def _exceeds_max_leases(state: ClusterState, job: Job) -> bool:
-    return job.lease_limit < state.tasks[job.tasks[0]].running_count
-
-
 def _is_kept_by_sibling(state: ClusterState, lease: Lease, job: Job) -> bool:
-    return not all(_exceeds_max_leases(state, x) for x in list_sibling_jobs(state, lease, job))
+    return not all(exceeds_max_leases(state, x) for x in list_sibling_jobs(state, lease, job))
 
 
 def _exceeds_declaration(box: Box, lease: Lease) -> bool:

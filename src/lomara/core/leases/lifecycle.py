@@ -1,6 +1,7 @@
 """The life cycle of a lease, whose result is an update or else an evaluation. See states.py."""
 
 from collections.abc import Iterator
+from itertools import chain
 
 from lomara.core.blobs import release_blob, retain_blob
 from lomara.core.boxes.receipts import get_recorded_answer, record_answer
@@ -12,7 +13,7 @@ from lomara.core.evaluations.state import VersionKey
 from lomara.core.jobs.demand import get_latest_version
 from lomara.core.jobs.patches import record_patch_count
 from lomara.core.jobs.quantization import choose_lease_quantization
-from lomara.core.leases.states import DECIDED_STATES, RUNNING_STATES, SLICE_STATES
+from lomara.core.leases.states import DECIDED_STATES, QUEUED_STATES, RUNNING_STATES, SLICE_STATES
 from lomara.core.observer import StopReason
 from lomara.core.state import CAPACITY_TOLERANCE, Box, ClusterState, Job, Lease, Task
 from lomara.core.tasks.error_counts import record_error
@@ -38,7 +39,10 @@ def get_lease_jobs(state: ClusterState, lease: Lease) -> list[Job]:
     """Return the lease's job, or the jobs that it was split into."""
     job = state.jobs.get(lease.job)
     if job is not None:
-        return [job] if job.leases.get(lease.box) == lease.id else []
+        box = lease.box
+        return (
+            [job] if job.leases.get(box) == lease.id or job.next_leases.get(box) == lease.id else []
+        )
     names = dict.fromkeys(state.tasks[task].job for task in lease.tasks if task in state.tasks)
     jobs = (state.jobs[name] for name in names)
     return [job for job in jobs if job.leases.get(lease.box) == lease.id]
@@ -55,8 +59,8 @@ def list_sibling_jobs(state: ClusterState, lease: Lease, job: Job) -> list[Job]:
 
 
 def get_job_leases(state: ClusterState, job: Job) -> Iterator[Lease]:
-    """Yield the leases in grant order. The caller may end each one that it has received."""
-    for box, lease_id in job.leases.copy().items():
+    """Yield those without a predecessor in grant order. The caller may end each one that it has."""
+    for box, lease_id in chain(job.next_leases.copy().items(), job.leases.copy().items()):
         yield state.boxes[box].leases[lease_id]
 
 
@@ -92,6 +96,17 @@ def grant_lease(context: Context, grant: GrantLease) -> Lease:
     state = context.state
     box, job = state.boxes[grant.box], state.jobs[grant.job]
     _validate_grant(state, box, job, grant)
+    lease = create_lease(state, box, job, grant)
+    box.free_slot_count -= lease.slot_count
+    box.free_compute_units -= lease.compute_units
+    box.free_uplink_mbps -= lease.uplink_mbps
+    job.leases[box.name] = lease.id
+    _count_start(context, lease)
+    return lease
+
+
+def create_lease(state: ClusterState, box: Box, job: Job, grant: GrantLease) -> Lease:
+    """Add the lease to its box. The caller takes its capacity, and adds it to its job."""
     train = grant.evaluation is None
     tasks, task_ids, model_id = job.tasks, job.task_ids, job.model_id
     number = get_latest_version(state, job)
@@ -126,15 +141,10 @@ def grant_lease(context: Context, grant: GrantLease) -> Lease:
     lease.record_indexes = tuple([record_lease(state, state.tasks[x], box.site) for x in tasks])
     box.next_sequence += 1
     box.leases[lease.id] = lease
-    box.free_slot_count -= lease.slot_count
-    box.free_compute_units -= lease.compute_units
-    box.free_uplink_mbps -= lease.uplink_mbps
-    job.leases[box.name] = lease.id
     if lease.train:
         record_training_grant(job, lease, grant.eligible_box_count)
     retain_blob(state, lease.model_id)
     state.workers[lease.upload_worker].reserved_bytes += lease.upload_bytes
-    _count_start(context, lease)
     return lease
 
 
@@ -145,7 +155,7 @@ def _validate_grant(state: ClusterState, box: Box, job: Job, grant: GrantLease) 
     elif box.name in job.leases:
         reason = "the box holds a lease of this job"
     elif grant.evaluation is None:
-        reason = _find_training_refusal(box, job)
+        reason = find_training_refusal(box, job)
     else:
         reason = _find_evaluation_refusal(state, box, job, grant.evaluation)
     if not (
@@ -156,7 +166,7 @@ def _validate_grant(state: ClusterState, box: Box, job: Job, grant: GrantLease) 
         raise LomaraError("conflict", f"cannot apply {grant}: {reason}")
 
 
-def _find_training_refusal(box: Box, job: Job) -> str | None:
+def find_training_refusal(box: Box, job: Job) -> str | None:
     if job.demand == "none":
         return "the job accepts no lease"
     if box.name in job.contributors:
@@ -189,6 +199,15 @@ def has_free_capacity(box: Box, slot_count: int, compute_units: float, uplink_mb
     )
 
 
+def get_excess(lease: Lease | GrantLease, predecessor: Lease) -> tuple[int, float, float]:
+    """Return the slots, compute and uplink that a queued lease needs beyond its predecessor's."""
+    return (
+        max(lease.slot_count - predecessor.slot_count, 0),
+        max(lease.compute_units - predecessor.compute_units, 0.0),
+        max(lease.uplink_mbps - predecessor.uplink_mbps, 0.0),
+    )
+
+
 def recompute_free_capacity(box: Box) -> None:
     """Start from the declared capacity, so that rounding errors never accumulate."""
     capacity = box.capacity
@@ -198,6 +217,9 @@ def recompute_free_capacity(box: Box) -> None:
             slots -= lease.slot_count
             compute -= lease.compute_units
             uplink -= lease.uplink_mbps
+            if lease.successor_id:
+                excess = get_excess(box.leases[lease.successor_id], lease)
+                slots, compute, uplink = slots - excess[0], compute - excess[1], uplink - excess[2]
     box.free_slot_count, box.free_compute_units, box.free_uplink_mbps = slots, compute, uplink
 
 
@@ -223,6 +245,31 @@ def stop_lease(
         if reason in ("failed", "refused", "expired") and lease.train and lease.decision == "open":
             for job in get_lease_jobs(context.state, lease):
                 record_failed_lease(context, job, lease.box)
+    elif lease.capacity_state == "queued":
+        lease.apply_capacity_event("stop")
+        _dequeue_lease(context, lease)
+
+
+def _dequeue_lease(context: Context, lease: Lease) -> None:
+    del context.state.jobs[lease.job].queued_leases[lease.box]
+    context.observer.on_lease_dequeued(lease)
+
+
+def start_successor(context: Context, box: Box, predecessor: Lease) -> None:
+    """Give the queued lease its slice. One that was stopped keeps it until its own release."""
+    lease, predecessor.successor_id = box.leases[predecessor.successor_id], ""
+    lease.apply_capacity_event("start")
+    lease.start_time = context.state.time
+    recompute_free_capacity(box)
+    if lease.capacity_state == "running":
+        _dequeue_lease(context, lease)
+        _count_start(context, lease)
+
+
+def _revoke_successor(context: Context, predecessor: Lease) -> None:
+    lease = context.state.boxes[predecessor.box].leases[predecessor.successor_id]
+    if lease.is_interruptible:
+        revoke_lease(context, lease)
 
 
 def _abandon_evaluation(context: Context, lease: Lease, error_type: str | None) -> None:
@@ -254,8 +301,15 @@ def release_lease(
     state = context.state
     box = state.boxes[lease.box]
     stop_lease(context, lease, release.outcome, state.time, release)
+    if lease.capacity_state == "stopped_queued":
+        box.leases[lease.predecessor_id].successor_id = ""
     lease.apply_capacity_event("release")
-    recompute_free_capacity(box)
+    if lease.successor_id:
+        if release.outcome != "uploaded":
+            _revoke_successor(context, lease)
+        start_successor(context, box, lease)
+    else:
+        recompute_free_capacity(box)
     record_usage(state, lease, box.site, release, is_upload_confirmed)
     if release.patch_count:
         for job in get_lease_jobs(state, lease):
@@ -317,12 +371,18 @@ def revoke_lease(
     context: Context, lease: Lease, code: ErrorCode = "lease_ended", reason: StopReason = "revoked"
 ) -> None:
     """Reject the lease's update if it is open, and ask the box to release its capacity."""
-    if reason == "revoked" and lease.decision == "open":
+    if lease.successor_id:
+        _revoke_successor(context, lease)
+    if (
+        reason == "revoked"
+        and lease.decision == "open"
+        and lease.capacity_state not in QUEUED_STATES
+    ):
         for task in get_lease_tasks(context.state, lease):
             # An ended task's revocations are expected. Release 0.1, without IDs, counted none.
             if task.status == "running" and task.id:
                 record_error(task, context.state.boxes[lease.box], reason, context.state.time)
-    if lease.running:
+    if lease.running or lease.capacity_state == "queued":
         stop_lease(context, lease, reason, context.state.time)
         context.send_to_box(context.state.boxes[lease.box], RevokeLease(lease.id))
     if lease.decision == "open" and lease.train:
@@ -352,7 +412,11 @@ def _remove_lease(context: Context, lease: Lease) -> None:
     del box.leases[lease.id]
     release_blob(context, lease.model_id)
     for job in jobs:
-        del job.leases[lease.box]
+        next_id = job.next_leases.pop(lease.box, None)
+        if next_id is None:
+            del job.leases[lease.box]
+        elif next_id != lease.id:
+            job.leases[lease.box] = next_id
     context.observer.on_box_changed(box)
 
 

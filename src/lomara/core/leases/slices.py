@@ -8,7 +8,8 @@ import math
 
 from lomara.core.commands import ChangeSlices
 from lomara.core.context import Context
-from lomara.core.leases.lifecycle import recompute_free_capacity
+from lomara.core.leases.lifecycle import get_excess, recompute_free_capacity
+from lomara.core.leases.states import QUEUED_STATES
 from lomara.core.state import CAPACITY_TOLERANCE, Box, Lease
 from lomara.protocol.errors import LomaraError
 
@@ -61,8 +62,15 @@ def _find_refusal(box: Box, slices: dict[str, float]) -> str | None:
         return "the box declares no room for suspended leases"
     slot_count, compute_units, uplink_mbps, suspended_count, changed_count = 0, 0.0, 0.0, 0, 0
     for lease in box.leases.values():
-        if not lease.holding:
+        if lease.capacity_state == "released" or lease.capacity_state in QUEUED_STATES:
             continue
+        if lease.successor_id:
+            if lease.id in slices:  # Its box may already have started the successor.
+                return "a lease has a queued successor"
+            excess = get_excess(box.leases[lease.successor_id], lease)
+            slot_count += excess[0]
+            compute_units += excess[1]
+            uplink_mbps += excess[2]
         if lease.running and lease.id in slices:
             changed_count += 1
         if lease_mbps := slices.get(lease.id, get_slice(lease)):

@@ -140,7 +140,9 @@ def iterate_last_round_leases(state: ClusterState, job: Job) -> Iterator[Lease]:
     for box_name, lease_id in job.leases.items():
         lease = state.boxes[box_name].leases[lease_id]
         if get_base_version(lease) > base_version:
-            return  # The leases are in grant order.
+            if lease.predecessor_id:
+                continue
+            return  # The other leases are in grant order.
         if lease.train and is_update_expected(state, job, box_name):
             yield lease
 
@@ -212,7 +214,9 @@ def revoke_unusable_leases(context: Context, job: Job) -> None:
         if lease.decision != "open" or not lease.train:
             continue
         if is_publishing and get_base_version(lease) >= oldest_base_version:
-            return  # The leases are in grant order, so the later ones are no staler.
+            if lease.predecessor_id:
+                continue
+            return  # The other leases are in grant order, so the later ones are no staler.
         if is_publishing:
             revoke_lease(context, lease, "stale")
         else:

@@ -44,7 +44,8 @@ def set_wall_time(state: ClusterState, wall_time: float) -> None:
 
 def _list_active_leases(state: ClusterState) -> list[Lease]:
     # A lease from before a split is in several jobs.
-    box_names = {key: box for job in state.jobs.values() for box, key in job.leases.items()}
+    groups = (group for job in state.jobs.values() for group in (job.leases, job.next_leases))
+    box_names = {key: box for group in groups for box, key in group.items()}
     leases = (state.boxes[box].leases[key] for key, box in box_names.items())
     return [lease for lease in leases if lease.capacity_state in SLICE_STATES]
 

@@ -157,7 +157,7 @@ def _count_round(state: ClusterState, job: Job) -> RoundCount:
         min_box_count=current.min_box_count,
         empty_counts=dict.fromkeys(current.scarce_members, 0),
         refused_count=len(current.refused_boxes - current.boxes),
-        held_count=len(job.leases) - state.tasks[job.tasks[0]].running_count,
+        held_count=job.started_lease_count - state.tasks[job.tasks[0]].running_count,
         delayed_seconds=current.delayed_seconds,
         expects_updates=any(is_update_expected(state, job, name) for name in job.leases),
         expects_last_updates=next(iterate_last_round_leases(state, job), None) is not None,

@@ -15,6 +15,7 @@ from lomara.protocol.link import (
     BoxLeft,
     BoxSent,
     GrantLeases,
+    LeaseOrder,
     LeaseTerms,
     SendSlices,
 )
@@ -87,6 +88,15 @@ class VirtualLease(Struct, gc=False):
         return max(time, min(time + seconds, self.abandon_time)), "expired"
 
 
+class VirtualGrant(Struct, gc=False):
+    box: "VirtualBox"
+    node: str
+    terms: LeaseTerms
+    order: LeaseOrder
+    upload_bytes: int
+    receipt_time: float
+
+
 class VirtualBox:
     __slots__ = (
         "centre",
@@ -96,6 +106,7 @@ class VirtualBox:
         "is_uplink_shared",
         "leases",
         "progress_time",
+        "queued_grants",
         "spec",
         "uploaded_lease_ids",
     )
@@ -108,6 +119,7 @@ class VirtualBox:
         # An upload's rate depends on the other uploads.
         self.is_uplink_shared = bool(spec.throttles) or spec.capacity.borrows_uplink
         self.leases: dict[str, VirtualLease] = {}
+        self.queued_grants: dict[str, VirtualGrant] = {}  # By lease ID.
         self.uploaded_lease_ids: dict[str, str] = {}  # The last of each job, which may be open.
         self.progress_time = 0.0  # When its uplink was last divided.
         self.held_model_ids: dict[str, str] = {}  # By job. The cache has no limit.
@@ -157,74 +169,97 @@ class VirtualFleet:
                 timeline.schedule(end_time, self._share_uplink, box)
 
     def start_leases(self, grant: GrantLeases, upload_bytes: int) -> None:
-        now, terms = self._timeline.now, grant.terms
-        tasks = tuple([member.task for member in terms.members])
-        base_versions = tuple(terms.base_versions)
-        model_megabits = terms.model.size / BYTES_PER_MEGABIT
-        min_upload_megabits = model_megabits * MIN_UPDATE_FRACTIONS[terms.encoding]
+        now = self._timeline.now
         for order in grant.leases:
             box = self._online_boxes.get(order.connection)
             if box is None:
                 continue
             if order.slices:
                 self._set_slices(box, order.slices)
-            if order.lease in box.leases:
+            if order.lease in box.leases or order.lease in box.queued_grants:
                 continue  # It was moved from a failed gateway, which restart_uploads has handled.
-            if now >= self._end_time:
-                box.home.reports.append(BoxSent(Release(order.lease, "revoked")))
-                continue
-            spec, uplink_mbps = box.spec, order.uplink_mbps
-            self._record(
-                history.LeaseStart(
-                    now,
-                    order.lease,
-                    spec.name,
-                    tasks,
-                    order.slot_count,
-                    order.compute_units,
-                    uplink_mbps,
-                    grant.node,
-                    base_versions,
-                    is_evaluation=not order.train,
-                )
-            )
-            max_uplink_mbps = get_max_uplink(spec.capacity, uplink_mbps, terms.is_uplink_fixed)
-            downloads = select_downloads(terms, [box.held_model_ids.get(terms.job)])
-            download_bytes = sum([blob.size for blob in downloads])
-            download_seconds = download_bytes / BYTES_PER_MEGABIT / spec.capacity.downlink_mbps
-            patch_count = sum([blob is not terms.model for blob in downloads])
-            update_bytes = estimate_update_bytes(terms, upload_bytes, spec.sample_count)
-            cpu_seconds = terms.train_seconds * order.work_fraction
-            if terms.quantization:
-                cpu_seconds += self._fleet.compute_codec_seconds(terms.model.size, patch_count)
-            lease = box.leases[order.lease] = VirtualLease(
-                box,
-                order.lease,
-                terms,
-                order.deadline,
-                uplink_mbps,
-                max_uplink_mbps,
-                download_seconds,
-                download_seconds + cpu_seconds / spec.speed,
-                order.deadline - min_upload_megabits / max_uplink_mbps,
-                update_bytes / BYTES_PER_MEGABIT,
-                uplink_mbps,
-                now,
-                upload_bytes=update_bytes,
-                download_bytes=download_bytes,
-                patch_count=patch_count,
-            )
-            if not order.train:
-                lease.train, lease.work_deadline = False, order.deadline
-                train_seconds = lease.work_seconds - download_seconds
-                lease.work_seconds = download_seconds + EVALUATION_TIME_FRACTION * train_seconds
-            gateway = self.gateways.get(order.upload_worker)
-            if gateway and gateway.is_running:
-                lease.route = (gateway, gateway.start_download(terms, order, downloads))
+            item = VirtualGrant(box, grant.node, grant.terms, order, upload_bytes, now)
+            if order.follows in box.leases:
+                box.queued_grants[order.lease] = item
+                self._timeline.schedule(order.start_deadline, self._drop_grant, item)
+            elif order.follows is None or order.follows in box.uploaded_lease_ids.values():
+                self._start_lease(item, now)
             else:
-                box.centre.egress_bytes += download_bytes
-            self.running_count += 1
-            self._schedule_event(lease)
+                self.revoke_lease(order.lease)
+
+    def _drop_grant(self, item: VirtualGrant, _time: float) -> None:
+        if item.order.lease in item.box.queued_grants:
+            self.revoke_lease(item.order.lease)
+
+    def _start_successor(self, lease: VirtualLease, outcome: LeaseOutcome, time: float) -> None:
+        for item in list(lease.box.queued_grants.values()):
+            if item.order.follows == lease.id and outcome == "uploaded":
+                del lease.box.queued_grants[item.order.lease]
+                self._start_lease(item, time)
+            elif item.order.follows == lease.id:
+                self._drop_grant(item, time)
+
+    def _start_lease(self, item: VirtualGrant, now: float) -> None:
+        box, terms, order = item.box, item.terms, item.order
+        commit_time = item.receipt_time if order.follows else None
+        if now >= self._end_time:
+            box.home.reports.append(BoxSent(Release(order.lease, "revoked")))
+            return
+        spec, uplink_mbps = box.spec, order.uplink_mbps
+        self._record(
+            history.LeaseStart(
+                now,
+                order.lease,
+                spec.name,
+                tuple([member.task for member in terms.members]),
+                order.slot_count,
+                order.compute_units,
+                uplink_mbps,
+                item.node,
+                tuple(terms.base_versions),
+                commit_time,
+                is_evaluation=not order.train,
+            )
+        )
+        max_uplink_mbps = get_max_uplink(spec.capacity, uplink_mbps, terms.is_uplink_fixed)
+        model_megabits = terms.model.size / BYTES_PER_MEGABIT
+        min_upload_megabits = model_megabits * MIN_UPDATE_FRACTIONS[terms.encoding]
+        downloads = select_downloads(terms, [box.held_model_ids.get(terms.job)])
+        download_bytes = sum([blob.size for blob in downloads])
+        download_seconds = download_bytes / BYTES_PER_MEGABIT / spec.capacity.downlink_mbps
+        patch_count = sum([blob is not terms.model for blob in downloads])
+        update_bytes = estimate_update_bytes(terms, item.upload_bytes, spec.sample_count)
+        cpu_seconds = terms.train_seconds * order.work_fraction
+        if terms.quantization:
+            cpu_seconds += self._fleet.compute_codec_seconds(terms.model.size, patch_count)
+        lease = box.leases[order.lease] = VirtualLease(
+            box,
+            order.lease,
+            terms,
+            order.deadline,
+            uplink_mbps,
+            max_uplink_mbps,
+            download_seconds,
+            download_seconds + cpu_seconds / spec.speed,
+            order.deadline - min_upload_megabits / max_uplink_mbps,
+            update_bytes / BYTES_PER_MEGABIT,
+            uplink_mbps,
+            now,
+            upload_bytes=update_bytes,
+            download_bytes=download_bytes,
+            patch_count=patch_count,
+        )
+        if not order.train:
+            lease.train, lease.work_deadline = False, order.deadline
+            train_seconds = lease.work_seconds - download_seconds
+            lease.work_seconds = download_seconds + EVALUATION_TIME_FRACTION * train_seconds
+        gateway = self.gateways.get(order.upload_worker)
+        if gateway and gateway.is_running:
+            lease.route = (gateway, gateway.start_download(terms, order, downloads))
+        else:
+            box.centre.egress_bytes += download_bytes
+        self.running_count += 1
+        self._schedule_event(lease)
 
     def send_slices(self, order: SendSlices) -> None:
         for connection, slices in order.slices.items():
@@ -235,7 +270,8 @@ class VirtualFleet:
         box = self._boxes[lease_id.rpartition(":")[0]]
         if lease := box.leases.get(lease_id):
             self._end_lease(lease, self._timeline.now, "revoked")
-        elif box.connection:  # It has ended, or its grant was never sent.
+        elif box.connection:  # It has ended or is queued, or its grant was never sent.
+            box.queued_grants.pop(lease_id, None)
             box.home.reports.append(BoxSent(Release(lease_id, "revoked")))
 
     def record_receipts(self, lease_ids: list[str]) -> None:
@@ -354,6 +390,8 @@ class VirtualFleet:
             box.centre.add_upload(lease.terms, lease.id, box.spec.sample_count)
         if box.is_uplink_shared:
             self._share_uplink(box, time)
+        if box.queued_grants:
+            self._start_successor(lease, outcome, time)
 
     def _share_uplink(self, box: VirtualBox, time: float) -> None:
         """Give each upload its rate limit, or its part of a real uplink that is slower."""
@@ -388,6 +426,7 @@ class VirtualFleet:
     def _join_home(self, box: VirtualBox) -> None:
         spec = box.spec
         self._online_boxes.pop(box.connection, None)
+        box.queued_grants.clear()
         box.connection = next(self._connection_ids)
         self._online_boxes[box.connection] = box
         uploaded = list(box.uploaded_lease_ids.values())
@@ -405,6 +444,7 @@ class VirtualFleet:
             self._record(line)
         self.running_count -= len(box.leases)
         box.leases.clear()
+        box.queued_grants.clear()
         self._record(history.BoxDown(time, box.spec.name))
         report = BoxLeft(box.spec.name, box.connection, DETECTION_SECONDS)
         self._online_boxes.pop(box.connection, None)

@@ -176,7 +176,8 @@ class Simulator:
         if self.timeline.now < self._outage_end_time:
             return
         has_input = self._worker.reports or self._sites or len(self.cells) > 1
-        if has_input or not self.timeline.now % IDLE_PLAN_SECONDS:
+        is_due = self.timeline.now >= self.controller.scheduler.successors.next_time
+        if has_input or is_due or not self.timeline.now % IDLE_PLAN_SECONDS:
             for cell in self.cells:
                 self._run_batch(cell)
 

@@ -1,0 +1,20 @@
+"""The seeded faults, on boxes that start queued grants by themselves."""
+
+import os
+
+import pytest
+
+from deterministic.cluster import run_seed
+from deterministic.queuing import QueuingCluster, QueuingGatewayCluster
+
+pytestmark = pytest.mark.slow
+
+SEED_COUNT = 60 if os.environ.get("CI") else 10
+
+
+@pytest.mark.parametrize("cluster_class", [QueuingCluster, QueuingGatewayCluster])
+def test_capacity_and_promises_hold_with_queued_grants(cluster_class):
+    clusters = [run_seed(seed, seed % 2 == 1, cluster_class) for seed in range(SEED_COUNT)]
+
+    start_count = sum(box.queued_start_count for cluster in clusters for box in cluster.boxes)
+    assert start_count > 5 * SEED_COUNT
