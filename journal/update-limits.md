@@ -85,3 +85,9 @@ backoff, which a rise that admits its norm ends at once.
 An honest box can send the bytes of any faulty one: see [K5](bugs/bug-K5-honest-box-is-outlier.md), [K7](bugs/bug-K7-false-sample-count.md),
 [K24](bugs/bug-K24-integer-corruption.md) and [7.184](bugs/bug-7.184-mask-hides-outliers.md). The comparisons of sample counts and of integer changes were such
 guesses, and are deleted. A box beyond the limit gets an error that names the key.
+
+## Histories of earlier releases
+
+The checker's outlier logic was deleted with the mechanism, which was a mistake: stored histories still list outliers. It then
+believed every reduced weight, and counted a pending outlier toward `min_updates`, so a correct history of `9d0441e` was reported as
+broken. The check is back for those histories, and a claim without evidence leaves `exactly_once` not evaluated, with the lease's number.
