@@ -1,8 +1,11 @@
+from itertools import compress
+
 import pytest
 from msgspec.structs import replace
 from support.scheduling import create_boxes, create_task, create_workload, start_simulation
 
 from lomara.scheduling import entitlement, planner
+from lomara.simulation.population import Population
 from lomara.simulation.virtual.generator import generate_workload
 from lomara.simulation.workload import Scale, load_workload
 from lomara.verification.eligibility import compute_eligibility
@@ -96,6 +99,20 @@ def test_sampled_classes_approximate_the_exact_entitlement(monkeypatch):
     exact = get_entitlements(workload)
     monkeypatch.setattr(entitlement, "MAX_VARIABLE_COUNT", 400)
     assert get_entitlements(workload) == pytest.approx(exact, rel=0.1)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("seed", [1, 2, 3])
+def test_tasks_of_a_rare_dataset_are_entitled_to_all_of_its_boxes(seed):
+    """Their weights would give them more, and the program has only a sample of the classes."""
+    workload = replace(load_workload("national", Scale(fleet_scale=0.03)), seed=seed)
+    workload = replace(workload, fleet=replace(workload.fleet, dropout_probability=0))
+    slot_count = 2 * Population(workload).dataset_masks["genomes"].sum()
+    is_rare = [task.dataset == "genomes" for task in workload.tasks]
+
+    entitlements = get_entitlements(workload, 5)
+
+    assert sum(compress(entitlements, is_rare)) == pytest.approx(slot_count, rel=0.03)
 
 
 @pytest.mark.parametrize("name", CASES)

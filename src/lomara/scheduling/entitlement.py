@@ -8,6 +8,7 @@ from collections import Counter
 from collections.abc import Generator, Sequence
 
 import numpy as np
+from numpy.typing import NDArray
 
 from lomara.core.state import CAPACITY_TOLERANCE
 from lomara.scheduling.drf import Claim, FloatArray
@@ -17,6 +18,7 @@ from lomara.scheduling.supply import SupplyTable, estimate_pass_seconds
 
 # Above this many (class, job) pairs, the program uses a weighted sample of the classes.
 MAX_VARIABLE_COUNT = 12_000
+_RAKING_PASS_COUNT = 20
 # Above this many configurations, a class is bounded by its total compute and uplink only.
 MAX_CONFIGURATION_COUNT = 300
 # Uplink slices are rounded to this fraction of the box, so that similar ones form one shape.
@@ -53,16 +55,23 @@ def compute_entitlements(
 
     # Each is [sampled class, job].
     lease_counts, slot_counts, uplink_fractions = np.zeros((3, len(sampled), len(jobs)))
+    class_slot_counts = sizes * fleet.slot_counts[first_boxes]
+    lease_totals, slot_totals = np.zeros((2, len(jobs)))  # Of all classes.
     for index, job in enumerate(jobs):
-        rates = job.compute_lease_rates(fleet)[0] * weights
-        counts = (np.bincount(class_indices, rates) * scales)[sampled]
-        lease_counts[:, index] = counts * (
-            lease_fractions[index] * rates.sum() / (counts.sum() + 1e-12)
-        )
+        rates = np.bincount(class_indices, job.compute_lease_rates(fleet)[0] * weights)
+        lease_counts[:, index], lease_totals[index] = rates[sampled], rates.sum()
+        slot_totals[index] = class_slot_counts @ (rates > 0)
         slot_counts[:, index] = job.compute_slot_counts(fleet)[first_boxes[sampled]]
         fractions = job.compute_least_uplinks(fleet) / fleet.uplinks * weights
         uplink_fractions[:, index] = (np.bincount(class_indices, fractions) / sizes)[sampled]
         yield estimate_pass_seconds(box_count)
+    if len(sampled) < len(scales):
+        members = np.column_stack([lease_counts > 0, np.ones(len(sampled), bool)])
+        totals = np.append(slot_totals, class_slot_counts.sum())
+        sampled_slot_counts = (class_slot_counts * scales)[sampled]
+        scales[sampled] *= _calibrate_sample(sampled_slot_counts, members, totals)
+    lease_counts *= scales[sampled, None]
+    lease_counts *= lease_fractions * lease_totals / (lease_counts.sum(axis=0) + 1e-12)
 
     polytope = Polytope(len(jobs))
     limit_rows = {
@@ -100,6 +109,23 @@ def _sample_classes(importances: FloatArray, job_counts: FloatArray) -> FloatArr
     probabilities = np.minimum(1.0, importances * MAX_VARIABLE_COUNT / (importances @ job_counts))
     is_sampled = np.random.default_rng(0).random(len(importances)) < probabilities
     return is_sampled / np.maximum(probabilities, 1e-12)
+
+
+def _calibrate_sample(
+    slot_counts: FloatArray, members: NDArray[np.bool_], totals: FloatArray
+) -> FloatArray:
+    """Return a factor for each sampled class, with which each set of classes has its true slots.
+
+    Each column of `members` is a set. A rare dataset has few classes in the sample, so its tasks
+    would otherwise be entitled to a random part of its boxes. The method is raking.
+    """
+    members, first_columns = np.unique(members, axis=1, return_index=True)
+    factors = np.ones(len(slot_counts))
+    for _ in range(_RAKING_PASS_COUNT):
+        for is_member, total in zip(members.T, totals[first_columns], strict=True):
+            if is_member.any():
+                factors[is_member] *= total / (factors * slot_counts)[is_member].sum()
+    return factors
 
 
 def _add_class(
