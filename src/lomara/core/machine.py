@@ -19,6 +19,7 @@ from lomara.core.jobs import demand
 from lomara.core.jobs.dormancy import is_dormant
 from lomara.core.leases import lifecycle as leases
 from lomara.core.leases import queued, slices
+from lomara.core.leases.extensions import extend_lease
 from lomara.core.leases.reservations import reserve_members
 from lomara.core.rounds import publication
 from lomara.core.rounds import sealing as rounds
@@ -27,7 +28,7 @@ from lomara.core.tasks import administration as tasks
 from lomara.core.tasks import archives, bundles, changes, privacy, recovery, retention, usage
 from lomara.core.updates import commit as updates
 from lomara.protocol import link
-from lomara.protocol.box import Evaluation, Release
+from lomara.protocol.box import Evaluation, Extend, Release
 
 
 def apply_command(context: Context, command: commands.Command) -> None:
@@ -189,6 +190,8 @@ def apply_report(context: Context, worker: Worker, report: link.Report) -> None:
                     leases.release_lease(context, lease, message)
             elif isinstance(message, Evaluation):
                 evaluations.commit_evaluation(context, message)
+            elif isinstance(message, Extend):
+                extend_lease(state, message)
             else:
                 updates.resolve_update(context, worker.info.name, message.lease)
         case link.SumStored():

@@ -8,7 +8,12 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
-from lomara.protocol.box import QUANTIZED_FEATURE, QUEUED_GRANTS_FEATURE, Capacity
+from lomara.protocol.box import (
+    EXTENSION_FEATURE,
+    QUANTIZED_FEATURE,
+    QUEUED_GRANTS_FEATURE,
+    Capacity,
+)
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.gateways import get_gateway_node_name
 from lomara.security.identity import SIMULATED_BOX_PREFIX
@@ -165,7 +170,7 @@ class Population:
                 downlink_mbps=float(self.downlink_mbps[index]),
                 datasets=tuple(name for name, mask in self.dataset_masks.items() if mask[index]),
                 trainers=TRAINERS,
-                features=(QUANTIZED_FEATURE, QUEUED_GRANTS_FEATURE),
+                features=(QUANTIZED_FEATURE, QUEUED_GRANTS_FEATURE, EXTENSION_FEATURE),
                 max_suspended_leases=int(self.max_suspended_counts[index]),
                 borrows_uplink=self.workload.fleet.borrow_uplink,
             ),

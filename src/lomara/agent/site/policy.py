@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from lomara.protocol.box import (
     CLIPPING_FEATURE,
     CONFIG_LISTS_FEATURE,
+    EXTENSION_FEATURE,
     FROZEN_TENSORS_FEATURE,
     QUANTIZED_FEATURE,
     QUEUED_GRANTS_FEATURE,
@@ -174,6 +175,7 @@ class Policy(_Table):
                 QUANTIZED_FEATURE,
                 FROZEN_TENSORS_FEATURE,
                 QUEUED_GRANTS_FEATURE,
+                EXTENSION_FEATURE,
             ),
             privacy=self.privacy,
             bundles=self.bundles.list_keys() if self.bundles else (),
