@@ -11,6 +11,7 @@ Boxes do not drop out, so every lost lease is the fault's. Scenarios:
 
 import argparse
 import asyncio
+import dataclasses
 import json
 import tempfile
 from collections import Counter
@@ -28,7 +29,7 @@ from lomara.simulation.faults.injector import FaultInjector
 from lomara.simulation.workload import Scale, find_workload
 from lomara.verification import history
 
-ZONES = tuple("abcabc")
+ZONES = {f"node{index}": zone for index, zone in enumerate("abcabc")}
 # Leases that start earlier are revoked for the tasks that are still arriving.
 WARM_UP_SECONDS = 60.0
 DRAIN_SECONDS = 120.0
@@ -47,9 +48,9 @@ class Faults:
             await campaign.run(injector, clock, record)
         elif self._scenario == "zone":
             await clock.sleep_until(self._seconds / 3)
-            status = await injector.wait_for_leader()
-            (nodes,) = (zone.nodes for zone in status.zones if status.leader in zone.nodes)
-            record(history.FaultStart(clock.get_time(), "wipe", tuple(nodes)))
+            (leader,) = await injector.select_nodes("leader")
+            nodes = tuple(name for name, zone in ZONES.items() if zone == ZONES[leader])
+            record(history.FaultStart(clock.get_time(), "wipe", nodes))
             await injector.start_fault("wipe", nodes)
         elif self._scenario != "none":
             for fraction in (0.28, 0.62):
@@ -126,6 +127,7 @@ def main() -> None:
     parser.add_argument("--fleet-scale", type=float, default=0.02)
     parser.add_argument("--size-scale", type=float, default=0.01)
     parser.add_argument("--seed", type=int, default=1, help="Of the faults.")
+    parser.add_argument("--unlabelled", action="store_true", help="The cluster knows no zones.")
     parser.add_argument("--directory", type=Path, help="Keeps the disks, logs and histories.")
     arguments = parser.parse_args()
     table = read_toml(find_workload("consortium"))
@@ -134,13 +136,14 @@ def main() -> None:
     has_zones = arguments.scenario == "zone"
     options = BenchOptions(
         aggregator_count=len(ZONES) if has_zones else None,
-        zones=ZONES if has_zones else (),
         worker_count=1,
         shard_count=1,
         drain_seconds=DRAIN_SECONDS,
         directory=arguments.directory,
         drive_faults=Faults(arguments.scenario, arguments.seconds, arguments.seed).inject,
     )
+    if has_zones and not arguments.unlabelled:
+        options = dataclasses.replace(options, zones=tuple(ZONES.values()))
     with tempfile.TemporaryDirectory() as directory:
         (path := Path(directory, "workload.toml")).write_text(tomli_w.dumps(table))
         scale = Scale(arguments.fleet_scale, arguments.size_scale)

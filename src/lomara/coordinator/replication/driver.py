@@ -46,6 +46,8 @@ MIN_PROBE_GAIN_SECONDS = 0.3
 RESIGNED_TAKEOVER_DELAY_SECONDS = MAX_TAKEOVER_SECONDS + 1
 # Its delay if the leader has failed instead of resigning. It may be the only possible successor.
 RESIGNED_FAILOVER_DELAY_SECONDS = 2 * PROGRESS_POLL_INTERVAL_SECONDS
+# A coordinator of a draining node lets the others take over first.
+DRAINING_TAKEOVER_DELAY_SECONDS = 3 * PROGRESS_POLL_INTERVAL_SECONDS
 # A worker without a leader asks every coordinator more often than this.
 LINK_REQUEST_SECONDS = 2.0
 CORRUPTION_RETRY_SECONDS = 0.5
@@ -93,6 +95,11 @@ class Driver:
     @property
     def is_leader(self) -> bool:
         return self._term is not None and self._term.is_active
+
+    @property
+    def has_term(self) -> bool:
+        """Whether it leads, or has yet to log its resignation."""
+        return self._term is not None
 
     @property
     def is_failover_in_progress(self) -> bool:
@@ -228,10 +235,14 @@ class Driver:
                     if has_leader and progress_time + timeout > get_time() + MIN_PROBE_GAIN_SECONDS:
                         await self._probe.probe_leader(tail.leader)
                 timeout = self._takeover.get_seconds(time.monotonic(), self._probe.is_leader_gone)
-                takeover_time = max(progress_time + timeout, quorum_time + QUORUM_RECOVERY_SECONDS)
+                has_resigned = tail.epoch == self._logged_resignation_epoch
+                silence_end_time = progress_time + (0.0 if has_resigned else timeout)
+                takeover_time = max(silence_end_time, quorum_time + QUORUM_RECOVERY_SECONDS)
                 takeover_time += self._get_resignation_delay_seconds(tail.epoch)
                 takeover_time += self._get_successor_delay_seconds(tail.leader)
-                if progress_time >= read_time:
+                if self._config.name in self.controller.state.draining_nodes:
+                    takeover_time += DRAINING_TAKEOVER_DELAY_SECONDS
+                if progress_time >= read_time and not has_resigned:
                     delay_seconds = PROGRESS_POLL_INTERVAL_SECONDS
                 elif read_time <= takeover_time:
                     delay_seconds = min(delay_seconds, takeover_time - get_time())
