@@ -13,6 +13,9 @@ import argparse
 import asyncio
 import dataclasses
 import json
+import os
+import subprocess
+import sys
 import tempfile
 from collections import Counter
 from itertools import pairwise
@@ -20,7 +23,6 @@ from pathlib import Path
 
 import tomli_w
 
-from lomara.deployment import membership
 from lomara.runtime.toml import read_toml
 from lomara.simulation.bench.workload import BenchOptions, run_workload
 from lomara.simulation.clock import WorkloadClock
@@ -63,13 +65,18 @@ class Faults:
 
     async def _restart_node(self, injector: FaultInjector, name: str) -> None:
         cluster = injector.cluster
-        with cluster.create_client() as client:
-            if self._scenario == "drain":
-                await asyncio.to_thread(membership.drain_node, client, name, 3600)
-            await asyncio.to_thread(cluster.stop_nodes, [name])
-            cluster.start_node(name)
-            if self._scenario == "drain":
-                await asyncio.to_thread(client.admin.drain_node, name, False)
+        drain = ("cluster", "drain", name, "--profile", str(cluster.directory.operator_directory))
+        if self._scenario == "drain":
+            await run_lomara(*drain)
+        await asyncio.to_thread(cluster.stop_nodes, [name])
+        cluster.start_node(name)
+        if self._scenario == "drain":
+            await run_lomara(*drain, "--undo")
+
+
+async def run_lomara(*arguments: str) -> None:
+    command = [sys.executable, "-m", "lomara", *arguments]
+    await asyncio.to_thread(subprocess.run, command, check=True, stdout=subprocess.DEVNULL)
 
 
 async def wait_for_recovery(injector: FaultInjector) -> None:
@@ -156,6 +163,7 @@ def main() -> None:
         "worst_useful_share": report.worst_useful_share,
         "lease_gap_seconds": report.lease_gap_seconds,
         "publish_lag_seconds": report.publish_lag_seconds,
+        "load_average": round(os.getloadavg()[2], 1),
         "promises": {name: item.verdict for name, item in report.promises.items()},
     }
     print(json.dumps(result, default=str))

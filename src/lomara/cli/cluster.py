@@ -152,11 +152,14 @@ def drain_node(
     name: NodeArgument,
     undo: Annotated[bool, typer.Option("--undo", help="Use the node again.")] = False,
     timeout: TimeoutOption = 3600,
+    upload_timeout: Annotated[
+        float, typer.Option(min=0, help="Seconds to wait then for the uploads to the node.")
+    ] = 900,
     profile: ProfileOption = None,
 ) -> None:
-    """Move a node's boxes away and copy its blobs to other nodes."""
+    """Move a node's boxes, blobs and leadership to other nodes, and wait for its uploads."""
     from lomara.client import Client
-    from lomara.deployment import membership
+    from lomara.deployment import maintenance, membership
 
     with Client(profile) as client:
         if undo:
@@ -168,7 +171,26 @@ def drain_node(
                 f"{name} once had {former_copy_count} blobs that no live node can read. Keep any "
                 "earlier or unmounted disk of it, which may hold their last copy"
             )
+        if not undo and (count := maintenance.wait_for_uploads(client, name, upload_timeout)):
+            print_warning(
+                f"{name} still has {count} uploads after {upload_timeout:g} s. If it stops, they "
+                "continue when it returns, or start again on another node"
+            )
     print(f"{name} is in use again." if undo else f"{name} is drained.")
+
+
+@app.command("wait")
+def wait_until_safe(
+    timeout: Annotated[float, typer.Option(min=0, help="Seconds until it fails.")] = 600,
+    profile: ProfileOption = None,
+) -> None:
+    """Wait until it is safe to stop any one node, as between the steps of a rolling restart."""
+    from lomara.client import Client
+    from lomara.deployment import maintenance
+
+    with Client(profile, retry_seconds=0) as client:
+        maintenance.wait_until_safe(client, timeout)
+    print("Any one node can be stopped.")
 
 
 @app.command("remove")

@@ -20,6 +20,7 @@ from lomara.coordinator.links.handler import handle_link
 from lomara.coordinator.node_audit import collect_node_changes
 from lomara.coordinator.replication.copy_count import follow_copy_count
 from lomara.coordinator.replication.driver import Driver
+from lomara.coordinator.replication.handover import run_with_handover
 from lomara.protocol.cells import ROOT_CELL
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.link import LINK_PATH
@@ -70,7 +71,7 @@ async def serve_coordinator(node_directory: Path, cell: int = ROOT_CELL) -> None
             backlog=LISTEN_BACKLOG,
         ):
             with use_huge_pages():
-                await driver.run()
+                await run_with_handover(driver, config)
     finally:
         await tasks.close()
         await log.close()

@@ -43,6 +43,7 @@ from lomara.consensus.scrub import find_intact_endpoint
 from lomara.consensus.serials import read_node_serials, store_node_serial
 from lomara.core.state import AuditEntry
 from lomara.deployment.initialize import ClusterDirectory, create_node_spec
+from lomara.deployment.maintenance import UPLOAD_TIMEOUT_SECONDS, wait_for_uploads
 from lomara.deployment.ports import PortAllocator
 from lomara.deployment.serial_blocks import list_block_serials
 from lomara.deployment.staged_data import cancel_bootstrap
@@ -303,6 +304,8 @@ class ClusterOperator:
                         is_removal=True,
                         accept_data_loss=accept_data_loss,
                     )
+                    upload_timeout = min(drain_timeout, UPLOAD_TIMEOUT_SECONDS)
+                    await asyncio.to_thread(wait_for_uploads, client, name, upload_timeout)
         await _retry_commit(partial(self._commit_removal, node))
         await self._wait_for_audit()
 

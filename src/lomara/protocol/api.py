@@ -132,6 +132,11 @@ class NodeStatus(Struct):
     former_copy_count: int = 0  # The other unavailable blobs of which it once had a copy.
     zone: str | None = None
     is_demoted: bool = False  # The other coordinators can restart without this absent one.
+    is_voter: bool | None = None  # Its etcd member is caught up. Null if it is no coordinator.
+    # Its copies count, and it takes new ones. Null if it is no aggregator.
+    is_storing: bool | None = None
+    # While it is draining: the uploads that are arriving there, or have no answer yet.
+    upload_count: int | None = None
 
 
 class ZoneStatus(Struct):

@@ -89,11 +89,8 @@ class LocalHandlers:
         await self._supervisors.close()
 
     async def find_voters(self) -> set[str]:
-        """Return the coordinators whose etcd member votes. Only a cluster with zones asks them."""
-        cluster = self._node.cluster
-        if not cluster.node_zones:
-            return set()
-        statuses = await self._supervisors.get_statuses(cluster.coordinators)
+        """Return the coordinators whose etcd member votes."""
+        statuses = await self._supervisors.get_statuses(self._node.cluster.coordinators)
         return {name for name, status in statuses.items() if status.state == "voter"}
 
     async def _find_demoted_name(self) -> str:
@@ -244,6 +241,8 @@ class LocalHandlers:
         demoted_name = "" if all(probes) else await self._find_demoted_name()
         for node in status.nodes:
             node.is_demoted = node.name == demoted_name
+            if node.name in names:
+                node.is_voter = node.name in voters
             if probe := probe_by_name.get(node.name):
                 node.role, node.advice = probe.role, probe.advice
                 if probe.advice:

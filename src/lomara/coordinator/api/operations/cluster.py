@@ -80,6 +80,10 @@ def summarize_cluster(
                     redundancy.get_last_copy_count(spec.name) if spec.is_aggregator else 0
                 ),
                 former_copy_count=redundancy.get_former_copy_count(spec.name),
+                is_storing=spec.name in storage_nodes if spec.is_aggregator else None,
+                upload_count=(
+                    _count_uploads(controller, spec.name) if spec.name in draining_nodes else None
+                ),
                 certificate_expiry_wall_time=expiry_times.get(spec.name),
                 problem=_describe_missing_workers(spec, worker_counts[spec.name])
                 or controller.inventories.describe_problem(spec.name)
@@ -115,6 +119,18 @@ def summarize_cluster(
     if cluster.cell_count > 1:
         status.cells = [describe_cell(controller, status)]
     return status
+
+
+def _count_uploads(controller: Controller, node_name: str) -> int | None:
+    """Return None until each of the draining node's workers has reported its count."""
+    total = 0
+    for info in controller.state.list_node_workers():
+        if info.node == node_name:
+            health = controller.credits.accounts[info.name].credits.health
+            if health is None or health.upload_count is None:
+                return None
+            total += health.upload_count
+    return total
 
 
 def _describe_missing_workers(spec: NodeSpec, live_count: int) -> str:

@@ -1,0 +1,90 @@
+"""When a node can be stopped without costing the cluster its service, a copy or an upload."""
+
+import time
+
+from lomara.client import Client
+from lomara.protocol.api import ClusterStatus, NodeStatus
+from lomara.protocol.errors import RETRYABLE_CODES, LomaraError
+
+# The default bound on a drain's wait for uploads: 200 MB take 640 s at half of a 5 Mbps uplink.
+UPLOAD_TIMEOUT_SECONDS = 900.0
+HANDOVER_TIMEOUT_SECONDS = 5.0
+_POLL_SECONDS = 0.25
+
+
+def _is_voting(node: NodeStatus) -> bool:
+    return node.role in ("leader", "follower") and bool(node.is_voter)
+
+
+def _describe_unready_node(node: NodeStatus) -> str:
+    if node.problem:
+        return f"{node.name}: {node.problem}"
+    if node.role != "aggregator" and not _is_voting(node):
+        return f"{node.name} does not vote yet"
+    return f"{node.name} has not listed its blobs yet" if node.is_storing is False else ""
+
+
+def list_stop_obstacles(status: ClusterStatus) -> list[str]:
+    """Return why it is not safe to stop any one node now. A draining node may be down."""
+    if status.leader is None:
+        return ["the cluster has no leader"]
+    used_nodes = [node for node in status.nodes if not node.draining]
+    obstacles = list(filter(None, map(_describe_unready_node, used_nodes)))
+    if count := status.under_replicated_blob_count:
+        obstacles.append(f"{count} blobs have fewer than {status.copy_count} confirmed copies")
+    if count := status.unspread_blob_count:
+        obstacles.append(f"{count} blobs lack a copy in another zone")
+    return obstacles or _list_missing_spares(status)
+
+
+def _list_missing_spares(status: ClusterStatus) -> list[str]:
+    if status.copy_count == 1:  # With one coordinator, no stop is ever safer than now.
+        return []
+    obstacles = []
+    coordinators = [node for node in status.nodes if node.role != "aggregator"]
+    voter_count, quorum_count = sum(map(_is_voting, coordinators)), len(coordinators) // 2 + 1
+    if voter_count <= quorum_count:
+        obstacles.append(f"{voter_count} coordinators vote, and a quorum needs {quorum_count}")
+    storage_count = sum(bool(node.is_storing) for node in status.nodes)
+    if storage_count <= status.copy_count:
+        obstacles.append(
+            f"{storage_count} aggregators are working and not draining, and an update needs "
+            f"{status.copy_count}"
+        )
+    return obstacles
+
+
+def wait_until_safe(client: Client, timeout: float) -> None:
+    """Return once any one node can be stopped, or raise `unavailable` with the obstacles."""
+    end_time = time.monotonic() + timeout
+    while True:
+        try:
+            obstacles = list_stop_obstacles(client.get_status())
+        except LomaraError as error:
+            if error.code not in RETRYABLE_CODES:
+                raise
+            obstacles = [error.message]
+        if not obstacles:
+            return
+        if time.monotonic() >= end_time:
+            message = f"no further node should be stopped, after {timeout:g} s"
+            raise LomaraError("unavailable", f"{message}: {'; '.join(obstacles)}")
+        time.sleep(_POLL_SECONDS)
+
+
+def wait_for_uploads(client: Client, name: str, timeout: float) -> int:
+    """Wait until the draining node leads no longer, and has no upload without an answer.
+
+    Return the number of its uploads that remain after `timeout` seconds.
+    """
+    start_time = time.monotonic()
+    while True:
+        status, elapsed_seconds = client.get_status(), time.monotonic() - start_time
+        counts = [node.upload_count for node in status.nodes if node.name == name and node.draining]
+        is_handing_over = status.leader in (name, None) or None in counts
+        upload_count = sum(count or 0 for count in counts)
+        if not (is_handing_over and elapsed_seconds < HANDOVER_TIMEOUT_SECONDS) and (
+            not upload_count or elapsed_seconds >= timeout
+        ):
+            return upload_count
+        time.sleep(_POLL_SECONDS)
