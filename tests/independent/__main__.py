@@ -12,7 +12,7 @@ from pathlib import Path
 
 from independent import agents
 from independent.box_client import BEHAVIOUR_WEIGHTS
-from independent.checker import compute_worst_shares, find_violations
+from independent.checker import compute_worst_shares, count_resumptions, find_violations
 from independent.faults import AGGREGATION_BREAKPOINTS
 from independent.gateways import SitePlan
 from independent.record import Json, Record
@@ -22,6 +22,7 @@ from independent.scenario import (
     create_agent_specs,
     create_family_specs,
     create_learning_specs,
+    create_resumption_scenario,
     create_spec,
     run_scenario,
 )
@@ -82,6 +83,12 @@ CELL_FAULTS = [
     ("resubmit", "adam"),
     ("change", "momentum"),
     ("kill", "all"),
+]
+RESUMPTION_FAULTS = [
+    *((action, "all") for action in ("kill", "power_loss")),
+    *((action, "leader") for action in ("kill", "power_loss", "rollback", "wipe", "pause")),
+    *((action, "gateways") for action in ("kill", "power_loss")),
+    ("rolling_restart", ""),
 ]
 SITE_FAULTS = [fault for fault in GATEWAY_FAULTS if fault[0] not in ("resubmit", "change")]
 CONGESTED_GATEWAY = {"memory_budget_mb": 5, "link_bytes_per_second": 1e6}
@@ -213,6 +220,16 @@ def create_scenarios(seed: int) -> dict[str, Scenario]:
             gateways={"west": SitePlan(9, min_sum_size=3), "east": SitePlan(4, gateway_count=1)},
             **learning,
         ),
+        "resumption": create_resumption_scenario(
+            shuffle_faults(RESUMPTION_FAULTS),
+            gateways={"east": SitePlan(6), "west": SitePlan(9, min_sum_size=2)},
+            seed=seed,
+        ),
+        "resumption_from_files": create_resumption_scenario(
+            shuffle_faults([x for x in RESUMPTION_FAULTS if x[1] != "gateways"]),
+            memory_budget_mb=2,
+            seed=seed,
+        ),
         "three": Scenario(faults, coordinator_count=3, seed=seed),
         "five": Scenario(faults, coordinator_count=5, seed=seed),
         # On three nodes, the reducer has a copy of every sum and adds them alone.
@@ -259,6 +276,7 @@ def summarize_record(record: Record) -> Json:
         "suspension_count": sum(not mbps for lease in leases for _, mbps in lease.slices),
         "slice_change_count": sum(len(lease.slices) for lease in leases),
         "faulty_update_count": sum(lease.is_faulty and bool(lease.answers) for lease in leases),
+        "resumption_count": count_resumptions(record),
         "sum_count": len(record.sums),
         "site_receipt_counts": Counter(lease.site for lease in leases if lease.receipt_time),
         "read_count": len(record.reads),

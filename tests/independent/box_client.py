@@ -5,6 +5,7 @@ import contextlib
 import json
 import random
 import time
+from collections.abc import Callable
 from functools import partial
 
 import aiohttp
@@ -23,6 +24,7 @@ BEHAVIOUR_WEIGHTS = {
     "not_finite": 3,
     "no_samples": 3,
     "failed": 4,
+    "interrupted": 0,  # Sends its update in parts, with pauses in which its worker may restart.
     "after_revoke": 0,  # Uploads a revoked lease's update all the same, seconds later.
 }
 REPEAT_PROBABILITY = 0.25
@@ -31,6 +33,9 @@ FAULTY_BOX = "sim-1"  # Some of its updates are too large, in tasks that have no
 FAULTY_SCALE = 1e6
 GATEWAY_PROBABILITY = 0.8
 TRAINING_STEP_SECONDS = 0.1
+INTERRUPTION_COUNT = 2
+INTERRUPTION_SECONDS = (2.0, 14.0)
+RESTART_TIMEOUT_SECONDS = 20.0  # Then an interrupted upload starts again at another worker.
 
 
 class Box:
@@ -278,6 +283,8 @@ class Box:
         address, lease_id = lease.grant["bulk_address"], lease.grant["lease"]
         if behaviour == "any_worker":
             address = self._choose_any_address()
+        elif behaviour == "interrupted":
+            await self._upload_in_parts(lease, address)
         elif behaviour == "duplicate":
             addresses = (address, self._choose_any_address())
             await asyncio.gather(*(self._upload_once(lease, a, lease.update) for a in addresses))
@@ -298,8 +305,35 @@ class Box:
                 ticket = lease.grant["ticket"]
                 self._record_answer(await bulk_client.query_answer(self._api.tls, address, ticket))
 
+    async def _upload_in_parts(self, lease: Lease, address: str) -> None:
+        size = len(await asyncio.to_thread(lease.update.generate_bytes))
+        end_offsets = sorted(self._random.sample(range(size), INTERRUPTION_COUNT))
+        send_times: list[float] = []
+
+        def choose_end_offset(offset: int) -> int | None:
+            if send_times:
+                lease.resumptions.append((send_times[-1], time.monotonic(), offset))
+            send_times.append(time.monotonic())
+            return end_offsets.pop(0) if end_offsets else None
+
+        timeout_time = time.monotonic() + RESTART_TIMEOUT_SECONDS
+        while not (lease.outcome or lease.answers) and time.monotonic() < timeout_time:
+            part_count = len(end_offsets)
+            await self._upload_once(lease, address, lease.update, on_continue=choose_end_offset)
+            if len(end_offsets) < part_count:
+                await asyncio.sleep(self._random.uniform(*INTERRUPTION_SECONDS))
+                timeout_time = time.monotonic() + RESTART_TIMEOUT_SECONDS
+            elif not lease.answers:
+                await asyncio.sleep(0.2)
+
     async def _upload_once(
-        self, lease: Lease, address: str, update: Update, *, wait_for_answer: bool = True
+        self,
+        lease: Lease,
+        address: str,
+        update: Update,
+        *,
+        wait_for_answer: bool = True,
+        on_continue: Callable[[int], int | None] = lambda offset: None,
     ) -> None:
         release = partial(self._release_lease, lease, "uploaded")
         with contextlib.suppress(RetryableError):
@@ -310,6 +344,7 @@ class Box:
                 await asyncio.to_thread(update.generate_bytes),
                 lease.sample_count,
                 release if wait_for_answer else _drop_connection,
+                on_continue,
             )
             self._record_answer(answer)
 

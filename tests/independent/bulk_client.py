@@ -75,8 +75,12 @@ async def upload_update(
     update: bytes,
     sample_count: int,
     on_received: Callable[[], None],
+    on_continue: Callable[[int], int | None] = lambda offset: None,
 ) -> Json:
-    """Return the receipt or the rejection."""
+    """Return the receipt or the rejection.
+
+    on_continue gets the worker's offset. If it returns another, the connection is dropped there.
+    """
     request = {
         "type": "upload",
         "ticket": ticket,
@@ -87,7 +91,11 @@ async def upload_update(
     async with send_request(tls, address, request) as (reader, writer):
         reply = await read_reply(reader)
         if reply["type"] == "continue":
-            writer.write(update[reply["offset"] :])
+            end_offset = on_continue(reply["offset"])
+            writer.write(update[reply["offset"] : end_offset])
+            if end_offset is not None:
+                await writer.drain()
+                raise ConnectionAbortedError("the box interrupts the upload")
             reply = await read_reply(reader)
         if reply["type"] == "received":
             on_received()

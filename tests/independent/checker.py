@@ -293,3 +293,13 @@ CHECKS = (
     check_minority,
     check_share,
 )
+
+
+def count_resumptions(record: Record) -> int:
+    """Count the uploads that continued beyond their first byte after a restart of some nodes."""
+    restarts = [fault for fault in record.faults if fault.action in ("kill", "power_loss")]
+    return sum(
+        offset > 0 and any(start_time < fault.start_time < end_time for fault in restarts)
+        for lease in record.leases.values()
+        for start_time, end_time, offset in lease.resumptions
+    )

@@ -104,6 +104,12 @@ async def inject_fault(
         await injector.start_fault("partition", nodes, peers=peers)
         yield
         injector.end_fault("partition", nodes)
+    elif action == "power_loss":
+        await injector.start_fault("kill", nodes)
+        for directory in directories:
+            await asyncio.to_thread(_damage_spool, directory / "spool")
+        yield
+        injector.end_fault("kill", nodes)
     elif action == "short_pause":
         await injector.start_fault("pause", nodes)
         await asyncio.sleep(random.uniform(*SHORT_PAUSE_SECONDS))
@@ -138,3 +144,15 @@ def _corrupt_files(directory: Path) -> None:
         with contextlib.suppress(FileNotFoundError), path.open("r+b") as file:
             file.seek(path.stat().st_size // 2)
             file.write(b"corrupt!")
+
+
+def _damage_spool(directory: Path) -> None:
+    """Truncate a third of the uploads' files, and zero a page of another third."""
+    for index, path in enumerate(sorted(directory.glob("worker-*/[0-9]*"))):
+        offset = random.randrange(1 + path.stat().st_size)
+        with path.open("r+b") as file:
+            if index % 3 == 1:
+                file.truncate(offset)
+            elif index % 3 == 2:
+                file.seek(offset)
+                file.write(bytes(4096))

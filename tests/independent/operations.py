@@ -226,7 +226,17 @@ async def move_site(session: Session, site: str) -> None:
     await session.wait_for_progress()
 
 
+async def restart_nodes(session: Session, _: str) -> None:
+    """The rolling restart of docs/deployment.md."""
+    cluster = session.injector.cluster
+    for name in cluster.node_names:
+        await asyncio.to_thread(cluster.stop_nodes, [name])
+        cluster.start_node(name)
+        await _run_command("cluster", "wait", "--profile", cluster.directory.operator_directory)
+
+
 OPERATIONS = {
+    "rolling_restart": restart_nodes,
     "move": move_site,
     "kill_leader": kill_cell_leader,
     "pause_leader": pause_cell_leader,

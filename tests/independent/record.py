@@ -90,6 +90,8 @@ class Lease:
     slices: list[tuple[float, float]] = field(default_factory=list)  # (time, Mbps) of each change.
     restore: Restore | None = None  # The first one after its grant.
     is_forgotten: bool = False  # A `resolve` got `no_answer` with is_forgotten.
+    # Of an interrupted upload: (the interruption's time, the resumption's time, its offset).
+    resumptions: list[tuple[float, float, int]] = field(default_factory=list)
 
     @property
     def tasks(self) -> list[str]:

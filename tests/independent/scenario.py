@@ -10,6 +10,7 @@ import time
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
+from typing import Any
 
 import aiohttp
 import numpy as np
@@ -149,6 +150,21 @@ class Scenario:
     specs: list[Json] = field(default_factory=create_safety_specs)
     behaviour_weights: dict[str, int] = field(default_factory=BEHAVIOUR_WEIGHTS.copy)
     seed: int = 1
+
+
+def create_resumption_scenario(faults: Sequence[tuple[str, str]], **fields: Any) -> Scenario:
+    """Most uploads pause for longer than a node's restart takes, in leases that have the time."""
+    return Scenario(
+        faults,
+        fault_seconds=(0.0, 1.0),
+        min_element_count=100_000,
+        specs=[
+            create_spec(name, "radiology", 1.0, round_seconds=12, max_staleness=4, min_updates=2)
+            for name in ("first", "second")
+        ],
+        behaviour_weights=BEHAVIOUR_WEIGHTS | {"normal": 20, "interrupted": 120},
+        **fields,
+    )
 
 
 def run_scenario(scenario: Scenario, directory: Path) -> Record:
