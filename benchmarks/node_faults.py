@@ -34,7 +34,6 @@ from lomara.verification import history
 ZONES = {f"node{index}": zone for index, zone in enumerate("abcabc")}
 # Leases that start earlier are revoked for the tasks that are still arriving.
 WARM_UP_SECONDS = 60.0
-DRAIN_SECONDS = 120.0
 
 
 class Faults:
@@ -89,20 +88,14 @@ async def wait_for_recovery(injector: FaultInjector) -> None:
         await asyncio.sleep(0.5)
 
 
-def count_lost_leases(events: list[history.Event], end_time: float) -> dict[str, object]:
-    """Count the training leases that ended before end_time, and are in no receipt or version."""
+def count_lost_leases(events: list[history.Event]) -> dict[str, object]:
+    """Count the leases that are in no receipt and no version."""
     starts = {x.lease: x for x in events if isinstance(x, history.LeaseStart)}
     counted_ids = {x.lease for x in events if isinstance(x, history.Ack)}
     for event in events:
         if isinstance(event, history.VersionPublished | history.Pending):
             counted_ids.update(event.leases)
-    ends = [
-        x
-        for x in events
-        if isinstance(x, history.LeaseEnd)
-        and WARM_UP_SECONDS < x.time < end_time
-        and not starts[x.lease].is_evaluation
-    ]
+    ends = [x for x in events if isinstance(x, history.LeaseEnd) and x.time > WARM_UP_SECONDS]
     lost = [x for x in ends if x.lease not in counted_ids]
     return {
         "lease_count": len(ends),
@@ -145,7 +138,6 @@ def main() -> None:
         aggregator_count=len(ZONES) if has_zones else None,
         worker_count=1,
         shard_count=1,
-        drain_seconds=DRAIN_SECONDS,
         directory=arguments.directory,
         drive_faults=Faults(arguments.scenario, arguments.seconds, arguments.seed).inject,
     )
@@ -157,7 +149,7 @@ def main() -> None:
         report, events = run_workload(path, scale, options)
     result = {
         "fault_count": sum(isinstance(x, history.FaultStart) for x in events),
-        **count_lost_leases(events, arguments.seconds),
+        **count_lost_leases(events),
         **measure_first_fault(events),
         "worst_share": report.worst_share,
         "worst_useful_share": report.worst_useful_share,

@@ -122,7 +122,9 @@ class Pacer:
         self.moved_bytes = offset
 
     def record_failure(self, offset: int) -> None:
+        """The time of a failure extends the deadline, so it is no evidence of a slow link."""
         self._failure_offset = max(self._failure_offset, offset)
+        self._slow_window_count = 0
 
     @property
     def is_behind(self) -> bool:

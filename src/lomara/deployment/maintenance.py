@@ -26,8 +26,8 @@ def _describe_unready_node(node: NodeStatus) -> str:
 
 def list_stop_obstacles(status: ClusterStatus) -> list[str]:
     """Return why it is not safe to stop any one node now. A draining node may be down."""
-    if status.leader is None:
-        return ["the cluster has no leader"]
+    if not status.has_all_leaders:
+        return ["the cluster, or one of its cells, has no leader"]
     used_nodes = [node for node in status.nodes if not node.draining]
     obstacles = list(filter(None, map(_describe_unready_node, used_nodes)))
     if count := status.under_replicated_blob_count:
@@ -81,7 +81,8 @@ def wait_for_uploads(client: Client, name: str, timeout: float) -> int:
     while True:
         status, elapsed_seconds = client.get_status(), time.monotonic() - start_time
         counts = [node.upload_count for node in status.nodes if node.name == name and node.draining]
-        is_handing_over = status.leader in (name, None) or None in counts
+        leaders = {status.leader, *(cell.leader for cell in status.cells)}
+        is_handing_over = not leaders.isdisjoint((name, None)) or None in counts
         upload_count = sum(count or 0 for count in counts)
         if not (is_handing_over and elapsed_seconds < HANDOVER_TIMEOUT_SECONDS) and (
             not upload_count or elapsed_seconds >= timeout

@@ -72,6 +72,11 @@ def _add_cell(status: api.ClusterStatus, other: api.ClusterStatus, cluster: Clus
     for node in status.nodes:
         if other_node := other_nodes.get(node.name):
             _add_fields(node, other_node, _NODE_TOTALS)
+            node.is_storing = node.is_storing and other_node.is_storing
+            if node.upload_count is None or other_node.upload_count is None:
+                node.upload_count = None
+            else:
+                node.upload_count += other_node.upload_count
             if other_node.problem and not node.problem:
                 node.problem = f"in cell {cell.number}, {other_node.problem}"
     worker_counts = {node.name: node.worker_count for node in cluster.nodes}
