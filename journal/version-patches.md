@@ -46,23 +46,32 @@ Here each round moves 20,000 values a fraction of the way to a noisy optimum, wi
 | Decay the residual | On paper: it is stable only if half is dropped in each round, which slows every task and makes no version exact. |
 | Never let a step grow | On paper: the error is bounded, but stays at the size of the first change. |
 | Always 1.7 bits | Stable, but a box that is 4 versions behind downloads 1/5 of the model, also when the changes are noise. |
-| **Regress the round's change on the residual, and take `2.5 * slope ** 0.55` bits, up to 1.8** | Chosen. With a planned 0.25 bit, the four rows end at most 1.3 times as far away as exact versions, after 160 rounds. |
+| Regress the round's change on the residual, and take `2.5 * slope ** 0.55` bits, up to 1.8 | Stable with `fedavg`, but it takes a steady drift for feedback. Real training and the simulated fleet both got the highest rate, and `consortium` downloaded 1/14. `fedavgm` still diverged. |
+| The same, with a moving average of the changes as a second variable, at a decay of 0.5 | It misses delayed feedback: at a staleness of 2 the error reached 250. |
+| **At a decay of 0.95: `3 * sqrt(slope)` bits up to 1.8, and 4 bits above a slope of 1.2** | Chosen. The average costs a sample of at least 16,384 values of each tensor in the optimizer state. |
 
-With an exponent of 0.7, a fraction of 1 at a staleness of 1 ended at 0.29 against 0.062 for exact versions; with 0.55, at 0.077. The worst case left is a
-fraction of 1 at a constant staleness of 2, where FedAvg itself is near its limit: 0.53 against 0.12.
+The error after 160 rounds, and the mean rate, at a planned 0.25 bit:
 
-The slope cannot tell that feedback from a steady drift, so real training mostly gets the highest rate. That is not wasted, since a drift's residual is
-progress that the boxes do not see yet. `benchmarks/version_patches.py`, with 50 updates a round; about 0.5 bit of each figure is this small model's exact tensors:
+| Fraction | Staleness | Optimizer | Exact | First regression | Chosen |
+| --- | --- | --- | --- | --- | --- |
+| 0.02 | 0 | `fedavg` | 0.043 | 0.043, 1.86 bits | 0.039, 0.40 |
+| 0.3 | 0 | `fedavg` | 0.021 | 0.024, 1.02 | 0.021, 1.49 |
+| 1 | 0 | `fedavg` | 0.05 | 0.065, 1.51 | 0.053, 1.83 |
+| 1 | 2 | `fedavg` | 0.12 | 0.53, 1.81 | 0.21, 3.90 |
+| 0.3 | 5 | `fedavg` | 0.018 | 0.02, 0.91 | 0.019, 1.22 |
+| 1 | 0 | `fedavgm` | 0.13 | 500,000, 1.85 | 0.19, 4.11 |
 
-| Planned bits | Slope rule | Held-out loss at round 33 | Accuracy at round 100 | Actual bits |
+The chosen rule reacts later. With a fraction of 1 and a staleness of 2, FedAvg is near its own limit, and the error is 1.2 after 30 rounds against 0.6 for exact versions and 0.77 for the
+first regression. From a planned 0.85 bit that case never reaches the slope of 1.2, and ends at 0.51. Above that slope the estimate is inflated by the changes' own oscillation, so the rate is a constant.
+
+A low rate also delays a drift. `benchmarks/version_patches.py`, with 50 updates a round; about 0.5 bit of each figure is this small model's exact tensors:
+
+| Planned bits | Rule | Held-out loss at round 33 | Accuracy at round 100 | Actual bits |
 | --- | --- | --- | --- | --- |
 | Exact | | 0.708 | 92.9% | 32 |
-| 0.57 | Off | 0.753 | 92.8% | 0.90 |
-| 0.25 | Off | 0.830 | 92.8% | 0.75 |
-| 0.25 | On | 0.715 | 92.9% | 2.33 |
-
-So 1/16 of float32 for a lease holds if boxes are one version behind, or if the changes are mostly noise, as the simulated fleet's are. Otherwise a lease costs up to 1/17 for each version that its box is behind.
-Telling the two apart needs a regression on the last patches at their staleness, which was not built.
+| 0.25 | None | 0.830 | 92.8% | 0.75 |
+| 0.25 | First regression | 0.715 | 92.9% | 2.33 |
+| 0.25 | Chosen | 0.755 | 92.9% | 0.93 |
 
 ## CPU time
 

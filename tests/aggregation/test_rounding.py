@@ -110,24 +110,51 @@ def test_tensor_follows_a_constant_drift_at_any_scale(scale):
     np.testing.assert_allclose(view_tensors(model)["drift"], 20 * drift, rtol=0.1)
 
 
+def train_toward_optimum(fraction, staleness, optimizer=None):
+    """Return the last error and the largest patch's part of the model, at a planned 0.25 bit.
+
+    Each round moves `fraction` of the way from its base to a noisy optimum.
+    """
+    generator, state, max_size = np.random.default_rng(7), None, 0
+    optimum = generator.standard_normal(SIZE)
+    models = [serialize_tensors({"weight": np.zeros(SIZE, np.float32)})] * (1 + staleness)
+    for _ in range(160):
+        base = view_tensors(models[-1 - staleness])["weight"]
+        delta = fraction * (generator.normal(optimum, 0.05) - base) / np.sqrt(1 + staleness)
+        result = aggregate(models[-1], {"weight": delta}, state, 0.25, optimizer)
+        models.append(result.model)
+        state, max_size = result.optimizer_state, max(max_size, len(result.rounding.patch))
+    return np.std(view_tensors(models[-1])["weight"] - optimum), max_size / len(models[0])
+
+
 @pytest.mark.parametrize("staleness", [0, 1, 2])
 @pytest.mark.parametrize("fraction", [0.1, 0.3, 1.0])
 def test_rounding_does_not_make_training_diverge(fraction, staleness):
-    """Each round moves `fraction` of the way from its base to a noisy optimum."""
-    generator, state = np.random.default_rng(7), None
-    optimum = generator.standard_normal(SIZE)
-    models = [serialize_tensors({"weight": np.zeros(SIZE, np.float32)})] * (1 + staleness)
-    for _ in range(100):
-        base = view_tensors(models[-1 - staleness])["weight"]
-        delta = fraction * (generator.normal(optimum, 0.05) - base) / np.sqrt(1 + staleness)
-        result = aggregate(models[-1], {"weight": delta}, state, patch_bits=0.25)
-        models.append(result.model)
-        state = result.optimizer_state
+    error, patch_fraction = train_toward_optimum(fraction, staleness)
 
-        assert len(result.rounding.patch) < len(result.model) / 16
-    # Exact versions end 0.2 away in the last case, which is near FedAvg's own limit.
-    limit = 0.8 if (fraction, staleness) == (1.0, 2) else 0.1
-    assert np.std(view_tensors(models[-1])["weight"] - optimum) < limit
+    # Exact versions end 0.12 away in the last case, which is near FedAvg's own limit.
+    is_near_limit = (fraction, staleness) == (1.0, 2)
+    assert error < (0.5 if is_near_limit else 0.1)
+    assert patch_fraction < (1 / 7 if is_near_limit else 1 / 16)
+
+
+@pytest.mark.parametrize("fraction", [0.1, 1.0])
+def test_momentum_does_not_amplify_the_rounding(fraction):
+    error, _ = train_toward_optimum(fraction, 0, OptimizerSpec("fedavgm"))
+
+    assert error < 0.3  # Exact versions end up to 0.13 away.
+
+
+def test_steady_drift_takes_no_more_bits():
+    generator, state, sizes = np.random.default_rng(8), None, []
+    drift = generator.standard_normal(10 * SIZE)
+    model = serialize_tensors({"weight": np.zeros(drift.size, np.float32)})
+    for _ in range(20):
+        result = aggregate(model, {"weight": generator.normal(drift, 0.3)}, state, 0.5)
+        model, state = result.model, result.optimizer_state
+        sizes.append(8 * len(result.rounding.patch) / drift.size)
+
+    assert np.mean(sizes) < 0.6
 
 
 def test_many_small_tensors_are_rounded_beyond_an_allowance():

@@ -10,8 +10,15 @@ import ml_dtypes
 import numpy as np
 
 from lomara.aggregation.blocks import SUM_METADATA, check_format_version, map_ranges
-from lomara.aggregation.rounding import (
+from lomara.aggregation.residuals import (
     RESIDUAL_PREFIX,
+    RoundingState,
+    compute_stable_bits,
+    get_state_type,
+    measure_feedback,
+    view_rounding_state,
+)
+from lomara.aggregation.rounding import (
     Rounding,
     round_model,
     select_rounded_tensors,
@@ -150,10 +157,13 @@ def aggregate_round(
         history.write_rows(output_state)
 
     blocks: list[tuple[_TensorStep, slice]] = []
-    residuals: dict[str, Array | None] = {}
+    previous_states: dict[str, RoundingState | None] = {}
+    rounding_states: dict[str, RoundingState] = {}
     for name, entry in layout.tensors.items():
         state_name = project_name(name, members, optimizer_members or members)
-        residuals[name] = stored.get(RESIDUAL_PREFIX + state_name)
+        previous = view_rounding_state(stored.get(RESIDUAL_PREFIX + state_name), entry)
+        if state := view_rounding_state(output_stored.get(RESIDUAL_PREFIX + name), entry):
+            previous_states[name], rounding_states[name] = previous, state
         moment_names = _get_moment_names(optimizers[name])
         variance_patterns = rules[name].variance_tensors + VARIANCE_TENSORS
         current = view_components(model, entry)
@@ -169,8 +179,8 @@ def aggregate_round(
             is_variance=matches_any(parse_job_name(name, members)[1], variance_patterns),
             may_be_variance=has_unknown_variances and len(entry.shape) == 1,
             min_mask_magnitude=choose_min_mask_magnitude(current) if optimizers[name] else math.inf,
-            residual=residuals[name],
-            output_change=output_stored.get(RESIDUAL_PREFIX + name),
+            residual=previous.residual if previous else None,
+            output_change=state.residual if state else None,
         )
         starts = range(0, step.current.size, BLOCK_SIZE)
         blocks.extend((step, slice(start, start + BLOCK_SIZE)) for start in starts)
@@ -178,9 +188,12 @@ def aggregate_round(
     model_norm = math.sqrt(min(sum(squares), sys.float_info.max))
     base_versions = statistics.kept_versions if statistics and statistic_names else None
     rounding = None
-    if rounded_names:
-        assert output_state is not None and patch_bits is not None
-        rounding = round_model(model, output, output_state, residuals, patch_bits, thread_count)
+    if patch_bits is not None and rounding_states:
+        min_bits = {
+            name: compute_stable_bits(measure_feedback(previous_states[name], state), optimizer)
+            for name, state in rounding_states.items()
+        }
+        rounding = round_model(model, output, rounding_states, patch_bits, min_bits, thread_count)
     return AggregationResult(output, model_norm, output_state, base_versions, rounding)
 
 
@@ -202,8 +215,7 @@ def _create_state_layout(
         for moment in _get_moment_names(optimizers[name])
     }
     for name in rounded_names:
-        entry = model_layout.tensors[name]
-        types[RESIDUAL_PREFIX + name] = TensorType(get_sum_dtype(entry.dtype), entry.shape)
+        types[RESIDUAL_PREFIX + name] = get_state_type(model_layout.tensors[name])
     row_types, row_metadata = history.describe_rows(statistic_names) if history else ({}, {})
     metadata = {**_STATE_METADATA, **row_metadata, "optimizer": optimizer.name}
     return create_layout(types | row_types, metadata)

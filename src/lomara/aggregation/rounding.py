@@ -14,6 +14,7 @@ import msgspec
 import numpy as np
 
 from lomara.aggregation.blocks import map_ranges
+from lomara.aggregation.residuals import RoundingState, get_sample_indices
 from lomara.protocol.api import VersionRounding
 from lomara.protocol.patches import ROUNDING_THRESHOLD
 from lomara.protocol.tasks import Member
@@ -30,18 +31,12 @@ from lomara.protocol.tensors.patches import (
     add_levels,
 )
 
-RESIDUAL_PREFIX = "residual/"  # Of a rounded tensor's name in the optimizer state.
 # The smallest tensors, such as biases, stay exact within an allowance that they share.
 _MAX_EXACT_SIZE = 4096
 _MIN_EXACT_BYTES = 16 * 1024
 _EXACT_BITS_PER_PARAMETER = 0.05
 # The exact tensors' bytes count toward a patch's size, but take at most this part of it.
 _MAX_EXACT_FRACTION = 0.5
-# A bound on the measured rates at which training diverges: see journal/version-patches.md.
-_STABLE_BITS_FACTOR = 2.5
-_STABLE_BITS_EXPONENT = 0.55
-_MAX_STABLE_BITS = 1.8
-_SAMPLE_SIZE = 1 << 14
 _STEP_SEARCH_COUNT = 12
 # The bounds of a step, relative to its tensor's largest change.
 _MIN_RELATIVE_STEP = 32 / MAX_LEVEL
@@ -54,13 +49,12 @@ class Rounding(NamedTuple):
 
 
 class _RoundedTensor(NamedTuple):
-    """Flat views. `output` has the exact values at first, and `residual` the exact change."""
+    """Flat views. At first `output` has the exact values, and state.residual the exact change."""
 
     dtype: str
     current: Array
     output: Array
-    residual: Array
-    previous_residual: Array | None
+    state: RoundingState
 
     def compute_difference(self, indices: slice) -> Array:
         """A change that the dtype cannot hold yet takes no bits."""
@@ -91,22 +85,19 @@ def select_rounded_tensors(layout: Layout, parameter_names: Sequence[str]) -> se
 def round_model(
     model: Buffer,
     output: Buffer,
-    state: Buffer,
-    previous_residuals: Mapping[str, Array | None],
+    states: Mapping[str, RoundingState],
     bits_per_parameter: float,
+    min_bits: Mapping[str, float],
     thread_count: int,
 ) -> Rounding:
-    """Round each tensor of `output` that has a residual in `state`, and update that residual."""
-    layout, state_tensors = parse_layout(model), parse_layout(state).tensors
+    """Round the tensors of `output` that have `states` and min_bits, and update their residuals."""
+    layout = parse_layout(model)
     records: dict[str, list[Buffer]] = {}
     tensors = {}
     for name, entry in layout.tensors.items():
-        if residual_entry := state_tensors.get(RESIDUAL_PREFIX + name):
+        if name in states:
             current, exact = view_components(model, entry), view_components(output, entry)
-            residual = view_components(state, residual_entry)
-            tensors[name] = _RoundedTensor(
-                entry.dtype, current, exact, residual, previous_residuals[name]
-            )
+            tensors[name] = _RoundedTensor(entry.dtype, current, exact, states[name])
         else:
             records[name] = _encode_exact_record(model, output, entry)
     exact_bytes = sum(len(part) for record in records.values() for part in record)
@@ -114,7 +105,7 @@ def round_model(
     bits = bits_per_parameter - min(exact_bits, _MAX_EXACT_FRACTION * bits_per_parameter)
 
     with np.errstate(all="ignore"):
-        steps = {name: _choose_step(tensor, bits) for name, tensor in tensors.items()}
+        steps = {x: _choose_step(tensor, max(bits, min_bits[x])) for x, tensor in tensors.items()}
     blocks = [(name, indices) for name in tensors for indices in tensors[name].list_blocks()]
     ranges = map_ranges(partial(_round_blocks, tensors, steps), blocks, thread_count)
     for name, step in steps.items():
@@ -159,11 +150,7 @@ def _choose_step(tensor: _RoundedTensor, bits: float) -> float:
         return 0.0
     low = max(high * _MIN_RELATIVE_STEP, float(np.finfo(work_dtype).tiny))
     high = min(max(high * _MAX_RELATIVE_STEP, low), float(np.finfo(work_dtype).max))
-    stride = max(1, tensor.current.size // _SAMPLE_SIZE)
-    while math.gcd(stride, tensor.current.size) > 1:  # Otherwise it would sample whole columns.
-        stride -= 1
-    sample = tensor.compute_difference(slice(None, None, stride)).astype(np.float64)
-    bits = max(bits, _compute_stable_bits(tensor, slice(None, None, stride)))
+    sample = tensor.compute_difference(get_sample_indices(tensor.current.size)).astype(np.float64)
     for _ in range(_STEP_SEARCH_COUNT):
         step = math.sqrt(low) * math.sqrt(high)
         if _measure_entropy(_compute_levels(sample, step)) > bits:
@@ -171,21 +158,6 @@ def _choose_step(tensor: _RoundedTensor, bits: float) -> float:
         else:
             high = step
     return float(work_dtype.type(high))
-
-
-def _compute_stable_bits(tensor: _RoundedTensor, indices: slice) -> float:
-    """Return the least rate at which the tensor's residual cannot amplify itself.
-
-    Boxes train the rounded model, so a round repeats some fraction of the residual as a change.
-    Each value that waits for a level adds that up, and would overshoot if it waited for too long.
-    """
-    if tensor.previous_residual is None:
-        return 0.0
-    residual = tensor.previous_residual[indices].astype(np.float64)
-    fraction = float((tensor.residual[indices] - residual) @ residual / (residual @ residual))
-    if not fraction > 0:  # It is NaN if the residual is zero.
-        return 0.0
-    return min(_STABLE_BITS_FACTOR * math.pow(fraction, _STABLE_BITS_EXPONENT), _MAX_STABLE_BITS)
 
 
 def _compute_levels(difference: Array, step: float) -> Array:
@@ -215,7 +187,7 @@ def _round_blocks(
                 levels = _compute_levels(tensor.compute_difference(indices), step)
                 tensor.output[indices] = add_levels(current, levels, step, tensor.dtype)
                 coded_blocks.append((name, encode_levels(levels)))
-            residual = tensor.residual[indices]
+            residual = tensor.state.residual[indices]
             residual -= tensor.compute_difference(indices)
             if not np.isfinite(residual).all():  # The model has saturated at its dtype's range.
                 residual[~np.isfinite(residual)] = 0
