@@ -176,6 +176,13 @@ def test_small_tensor_is_rounded_more_finely_than_a_large_one():
     assert errors["small"] < errors["large"] / 2.5
 
 
+def test_subnormal_delta_fits_the_least_rate():
+    quantizer, layout = create_quantizer(np.full(9000, 1e-39, np.float32))
+    max_bytes = create_quantization(measure_quantized_size(layout, ()), 0.01).max_bytes
+
+    assert len(quantizer.encode(0.01, max_bytes, np.random.default_rng(0))) <= max_bytes
+
+
 def test_unchanged_model_takes_only_headers():
     quantizer, layout = create_quantizer(np.zeros(3 * CHUNK_SIZE, np.float32))
 

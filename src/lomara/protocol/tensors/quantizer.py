@@ -46,7 +46,7 @@ _MIN_LEVEL_BYTES = 256
 # A stream whose rounded chunks miss their size by more than this factor is encoded again.
 _SIZE_TOLERANCE = 1.125
 _MAX_ATTEMPT_COUNT = 12
-_MIN_SCALE = float(np.finfo(np.float32).tiny)
+_MIN_SCALE = 2.0**-100  # Subnormal values, which no histogram counts, then round to 0.
 _MAX_MAGNITUDE = 1e30  # Leaves room for a stride and a step in float32.
 
 # Returns the flat real components [start:end] of a named tensor.
@@ -250,9 +250,9 @@ class Quantizer:
         return 1 / math.sqrt(min(max(tensor_length, source.length), CHUNK_SIZE))
 
     def _get_row_length(self, source: _ChunkSource) -> int:
-        shape = self._layout.tensors[source.parts[0].name].shape
-        extents = [extent for extent in shape if extent > 1]
-        return extents[-1] if len(extents) > 1 else 1
+        entry = self._layout.tensors[source.parts[0].name]
+        extents = [extent for extent in entry.shape if extent > 1]
+        return (extents[-1] if len(extents) > 1 else 1) * (2 if entry.dtype == "C64" else 1)
 
 
 def create_update_quantizer(
