@@ -27,6 +27,12 @@ A tester, a model, ran `test_each_model_type_splits_as_planted_when_the_leader_i
 | Every group had one task | Under load, a recovery outlasted the workload. The test read the last family after the drain, which splits every job. | It keeps reading the families during a recovery. |
 | Shares of 0.76 to 0.8996, with two or three clusters on three cores | At ten times real time, a delay of 0.25 s is a tenth of a lease's training. | `make test` runs it alone, after the other tests, which adds about 90 s. Load from outside the test run can still break its share. |
 
+## `test_pause_loses_no_evaluation_without_min_sum_size`
+
+It timed out waiting for a grant. Its first lease trained, so it had never paused an evaluation. Its box then reconnected without that lease, but the gateway
+still expected the lease's update, and held the next one for up to `hold_seconds`. A box's later lease now replaces its expected one, and the test asserts that an
+evaluation is in flight.
+
 ## Examined and left unchanged
 
 - The bytes case of `test_credits.py` gives the same values to 14 digits under three hash seeds,

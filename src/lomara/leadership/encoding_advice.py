@@ -46,9 +46,9 @@ def advise_encoding(
         return []
     advice = (
         f"transfers take {transfer_seconds:.0f} s of a lease's {seconds:.0f} s on the median box. "
-        f'With encoding = "quantized", which is lossy, a lease would take '
-        f"{math.ceil(quantized_seconds)} s, so the same device time gives up to {gain:.1f} times "
-        "the updates"
+        'With encoding = "quantized", which is lossy, the leases after the first on each box would '
+        f"take {math.ceil(quantized_seconds)} s, so the same device time gives up to {gain:.1f} "
+        "times the updates"
     )
     # A round that shrinks as its leases do keeps its number of updates and their staleness.
     round_seconds = math.ceil(spec.round_seconds / gain)

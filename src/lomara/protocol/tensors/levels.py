@@ -181,6 +181,12 @@ def slice_stream(data: Buffer, offset: int, size: int) -> memoryview:
     return memoryview(data)[offset : offset + size]
 
 
+def skip_levels(data: Buffer, offset: int) -> int:
+    """Return the offset after the levels at data[offset:], without decoding them."""
+    *_, body_size = LEVELS_HEADER.unpack(slice_stream(data, offset, LEVELS_HEADER.size))
+    return offset + LEVELS_HEADER.size + int(body_size)
+
+
 def read_levels(data: Buffer, offset: int, length: int) -> tuple[Levels, int]:
     """Return the `length` levels at data[offset:], and the offset after them.
 

@@ -28,6 +28,7 @@ from lomara.protocol.tensors.levels import (
     create_stream_error,
     decompress_bytes,
     read_levels,
+    skip_levels,
     slice_stream,
 )
 from lomara.protocol.tensors.naming import find_head_tasks
@@ -149,7 +150,7 @@ def list_exact_tensors(stream: Buffer, model_layout: Layout) -> set[str]:
             starts[name] = offset
             offset += count_components(model_layout, name) * segment.sum_dtype.itemsize
     all_names, offsets = list(starts), list(starts.values())
-    for chunk in read_chunks(stream, model_layout):
+    for chunk in read_chunks(stream, model_layout, decodes_levels=False):
         if chunk.exact is not None:
             end = chunk.sum_offset + chunk.length * chunk.segment.sum_dtype.itemsize
             names |= set(
@@ -168,11 +169,16 @@ def read_declared_norm(stream: Buffer) -> float:
 
 
 def read_chunks(
-    stream: Buffer, model_layout: Layout, max_exact_bytes: float = math.inf
+    stream: Buffer,
+    model_layout: Layout,
+    max_exact_bytes: float = math.inf,
+    *,
+    decodes_levels: bool = True,
 ) -> Iterator[Chunk]:
     """Decode one chunk at a time, in a few MB. Raises LomaraError at the first malformed one.
 
-    The exact chunks together may expand to max_exact_bytes.
+    The exact chunks together may expand to max_exact_bytes. Without decodes_levels, a rounded
+    chunk has no values.
     """
     read_declared_norm(stream)
     offset, chunk_count, max_count = STREAM_HEADER.size, 0, _count_max_chunks(model_layout)
@@ -182,7 +188,7 @@ def read_chunks(
         while start < segment.length:
             if (chunk_count := chunk_count + 1) > max_count:
                 raise create_stream_error(f"it has over {max_count} chunks")
-            chunk, offset = _read_chunk(stream, offset, segment, start)
+            chunk, offset = _read_chunk(stream, offset, segment, start, decodes_levels)
             exact_bytes += 0 if chunk.exact is None else chunk.exact.nbytes
             if exact_bytes > max_exact_bytes:
                 raise create_stream_error(
@@ -194,7 +200,9 @@ def read_chunks(
         raise create_stream_error(f"it has {len(stream) - offset} bytes after its last chunk")
 
 
-def _read_chunk(stream: Buffer, offset: int, segment: Segment, start: int) -> tuple[Chunk, int]:
+def _read_chunk(
+    stream: Buffer, offset: int, segment: Segment, start: int, decodes_levels: bool
+) -> tuple[Chunk, int]:
     length, kind = CHUNK_HEADER.unpack(slice_stream(stream, offset, CHUNK_HEADER.size))
     max_length = min(CHUNK_SIZE, segment.length - start)
     if not 0 < length <= max_length:
@@ -204,6 +212,9 @@ def _read_chunk(stream: Buffer, offset: int, segment: Segment, start: int) -> tu
         stride, first, scale = ROUNDED_HEADER.unpack(slice_stream(stream, end, ROUNDED_HEADER.size))
         if first >= stride or not 0 <= scale < math.inf:
             raise create_stream_error("a chunk's stride, first index or scale is out of range")
+        if not decodes_levels:
+            end = skip_levels(stream, end + ROUNDED_HEADER.size)
+            return Chunk(segment, start, length, offset, None), end
         sample_count = len(range(first, length, stride))
         levels, end = read_levels(stream, end + ROUNDED_HEADER.size, sample_count)
         return Chunk(segment, start, length, offset, None, levels, scale, first, stride), end

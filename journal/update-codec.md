@@ -1,0 +1,121 @@
+# The codec of quantized updates
+
+Leased slots trained for 49% of their time, and spent the rest on transfers. A prototype had shown that unbiased rounding with entropy coding
+keeps a model's quality at 0.25 bit a parameter, and that top-k and low rank do not. It shared one step between all boxes, sampled every k-th value by a
+rule of thumb, and had no size cap.
+
+Times are CPU times on one core of a busy machine, and vary by up to 60% between runs. Variances are the squared error over the squared delta.
+
+## Choosing strides and steps
+
+Each chunk's histogram predicts the variance and the entropy at 85 steps. One price for a bit then gives every chunk its stride and step, without a trial
+encoding. On 50M values at 0.25 bit, with equal sizes within 3%:
+
+| Delta | Prototype: variance, encoding | This codec |
+| --- | --- | --- |
+| Even magnitudes, as from Adam | 11.1, 0.47 s | 7.0, 0.3 s |
+| Normal | 8.4, 0.35 s | 8.4, 0.25 s |
+| Uneven rows and columns, as from SGD | 3.6, 0.84 s | 3.3, 0.45 s |
+| 5% of an embedding's rows | 0.0033, 3.3 s | 0.0038, 1.0 s |
+
+- The first search stopped at the last plan under the budget. Equal chunks change their stride together, so it left up to a third of the budget unused.
+  The search now repeats with the strides on each side of the jump, and interpolates the steps. For even magnitudes that costs a little: 6.8 became 7.0.
+- A stride is coprime with the row length, so that it never samples whole columns. That forbids a stride of 2 for most tensors, and the prototype is
+  5% better at 1 bit on normal values. Whether whole columns harm a model was not measured.
+- Not built: subtractive dither would save about 20% by calculation, but adds noise to values that training left unchanged. Contiguous runs would be
+  faster to add than strides, but correlate the noise within a row.
+
+**The least variance is not the least loss.** The first version matched the prototype's variance and still lost more accuracy with client Adam: 0.6 point against 0.4.
+We added the noise of 100 real deltas to a trained network, and measured the rise of its loss times the bits. Each chunk's variance had the weight `size ** -a`:
+
+| a | Digits, Adam | Digits, SGD | Text |
+| --- | --- | --- | --- |
+| 0 | 4.7 | 0.153 | 0.023 |
+| 0.25 | 2.3 | 0.135 | 0.022 |
+| **0.5** | 1.5 | 0.113 | 0.025 |
+| 1 | 1.2 | 0.127 | 0.037 |
+
+Adam gives a small output layer the same magnitudes as any other, but its noise matters far more. Sizes above one chunk count as equal.
+
+## A rate for each box, not a shared step
+
+A shared step needs a feedback loop, has no value for the first round, and lets a change of the learning rate multiply every size. A rate that follows the box's
+weight has none of these problems, and gives the cap and the noise bound from the ticket alone. It is as good only if the boxes' deltas have equal norms. Variance times bits, when a box's local
+steps are proportional to its samples:
+
+| Rule | Digits, Adam | Digits, SGD | Text |
+| --- | --- | --- | --- |
+| Shared step, no cap, without any header bytes | 12.7 | 0.63 | 0.95 |
+| By weight, up to 4 times the mean | 26.0 | 1.18 | 3.86 |
+| **By weight, up to 8 times** | 21.2 | 0.96 | 2.05 |
+| By weight to the power 1.25, up to 8 times | 16.8 | 0.84 | 1.80 |
+| By weight times norm, up to 8 times | 14.9 | 0.78 | 1.73 |
+
+With equal local steps, the last three are within 9% on digits, and the power is 19% worse on text. Weight times norm is the next thing to build: it needs each round's mean of that product in the
+state, and a rule for a sudden fall of the norms.
+
+Because sizes differ, a box reports its update's size in its release, and the scheduler plans that box's next lease with it.
+
+## Quality
+
+Accuracy after 120 rounds, in points from float32, for networks of about 100,000 parameters on 1,000 non-IID clients with staleness 0 to 2. This codec's bits include
+its headers, and the prototype's do not. These runs use the codec alone, without a cluster or rounded versions, and `a` was chosen on the same three models.
+
+| Model | Seeds | 50 updates, prototype | 50 updates, 0.26 to 0.27 bit | 8 updates, the default of 2 bits |
+| --- | --- | --- | --- | --- |
+| Digits, client Adam | 6 | -0.44 | -0.01 | +0.41 |
+| Digits, SGD | 3 | -0.06 | -0.08 | +0.40 |
+| Text, FedAdam | 3 | -0.31 | -0.57 | +0.34 |
+
+With 8 updates, 0.25 bit had lost 2.6 points on the first model, which is why the default follows the round's size. An equal rate for every box had lost 0.5 point more than a rate by weight.
+
+## Norms
+
+Noise multiplies a norm by 3 at 0.25 bit, and by more for a light box. A limit on the decoded norm would have to be loose by the worst factor, and the median would mix boxes of different rates.
+So a stream declares its norm before rounding, and the limits apply to that as they do to a `native` update. The decoded norm must be within a factor that the ticket gives.
+An honest encoder that draws a larger one declares a larger norm.
+
+A private task's factor is 1, and the agent scales what the stream decodes to. The noise then takes a part of `clip_norm`, so the default is 4 bits. The trainer chooses the stream's size,
+so usage counts the expected size instead.
+
+## Gateways
+
+Bits a parameter that leave a gateway, and the variance of the sum, for deltas with even magnitudes at a task's rate of 0.25 bit. A dense sum takes 32 bits.
+
+| Updates | Forwarded | Their sum, encoded again | Updates of 4 bits, and their sum encoded once | Nonzero elements of a sum with one contributor |
+| --- | --- | --- | --- | --- |
+| 3 | 0.82, 5.7 | 0.75, 8.3 | 0.65, 2.7 | 95% |
+| 8 | 2.2, 3.4 | 2.1, 3.7 | 1.3, 0.93 | 72% |
+| 32 | 8.8, 1.2 | 7.4, 1.2 | 2.8, 0.05 | 16% |
+
+Encoding again gains nothing over forwarding, which is lossless and lets a checker recompute every version. The last column was the surprise: even a dense sum of coarse updates shows its members, each
+at its own stride and scale. So with `min_sum_size`, boxes send 4 bits without strides and the gateway rounds once. That is also the most accurate, but costs the boxes 16 times the bytes, so other sites do not use it.
+The rounding's seed comes from the members' digests, so a repeated transfer has the same noise. Rounding a private task's sum would void its sensitivity, so that sum stays dense.
+
+## Decoding speed
+
+The target was half of `native`'s time for 50M parameters. `native` takes 26 to 44 ms on the worker's real path, not the 62 ms that the target assumed, so that is about 15 ms.
+
+| Step at 0.25 bit, normal values | ms |
+| --- | --- |
+| Inflate 2.4M Huffman symbols with zlib | 7.4 |
+| Look up 7M digits, 3 to a byte | 10.2, or 3.3 if a row had 16 bytes |
+| Scale and add at a stride of 7, within the CPU cache | 5.9, or 3.9 with `saxpy` |
+| Read and write the sum's 200 MB, once for up to 16 updates | About 12, as in `native`'s addition |
+
+So the roofline of NumPy and zlib is about 15 ms in a large sum, before any per-chunk overhead, and about 27 ms alone. The target is missed: an update takes 23 to 47 ms in a sum of 16, about as long as `native`.
+
+- Checking first and adding later decoded twice, and took 49 to 81 ms. A node's worker now checks the digest and the declared norm on arrival, and the chunks while it adds them. An invalid stream
+  discards that sum, and one pass finds all such streams. Gateways still check first, because they reserve a sum's members.
+- ISA-L inflates in 5.4 ms, which did not justify a dependency on every box.
+- A compiled kernel with its own Huffman decoder could meet the target. It would be the project's first compiled code. It matters most at 4 bits, where an update takes 300 ms.
+
+## The agent's memory
+
+| Peak private memory, in models | Before | Encoding in blocks, into mapped files |
+| --- | --- | --- |
+| `native` | 2.19 | 1.01 |
+| `int8` | 3.26 | 1.06 |
+| `quantized`, 4 bits | | 1.30 with the stream in memory, and 1.04 in its file |
+
+A private task still took 3.2 to 5.2 models. Its clipped copy stayed referenced by the finished lease, whose reference cycle waited for a garbage collection. An answer now drops the update, and the copy is a mapped file.
