@@ -202,3 +202,21 @@ def test_hello_says_whether_the_grant_started(
 
     leases = scenario.state.boxes["a"].leases
     assert {key: lease.capacity_state for key, lease in leases.items()} == expected_states
+
+
+def test_returning_successor_exceeds_no_max_leases(scenario):
+    scenario.apply(commands.UpdateTask("task", {"max_leases": 1}))
+    first, other = scenario.grant("a"), scenario.grant("b")
+    scenario.report(link.BoxLeft("b", 1, 0.0))
+    scenario.publish_version()
+    second = scenario.queue(first, "task")
+    scenario.release(first)
+    scenario.report(link.BoxLeft("a", 1, 0.0))
+    scenario.join("b", [other])
+    third = scenario.queue(other, "task")
+    scenario.release(other)
+
+    scenario.join("a", [second], [first])
+
+    assert scenario.state.tasks["task"].running_count == 1
+    assert scenario.get_state(third) == "running"

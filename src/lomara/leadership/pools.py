@@ -90,7 +90,8 @@ class WorkerPools:
         counts: Counter[str] = Counter()
         for worker in router.pool.values():
             for box_name in worker.boxes.keys() & job.leases.keys():
-                lease = state.boxes[box_name].leases[job.leases[box_name]]
+                lease_id = job.next_leases.get(box_name) or job.leases[box_name]
+                lease = state.boxes[box_name].leases[lease_id]
                 if lease.decision == "open" and lease.model_id == job.model_id:
                     counts[lease.upload_worker] += 1
         names = [

@@ -303,7 +303,7 @@ class SchedulingObserver(StateObserver):
     def _inherit(self, job: JobState) -> None:
         """A job that a split created continues its parent's leases, windows and lag."""
         parent, tasks, now = self._removed_job, job.job.tasks, self.state.time
-        for box_name, lease_id in job.job.leases.items():
+        for box_name, lease_id in [*job.job.leases.items(), *job.job.next_leases.items()]:
             box = self.fleet.boxes.get(box_name)
             if held := box and box.leases.get(lease_id):
                 parts = self._divide_lease(held.lease)

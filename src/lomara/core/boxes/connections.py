@@ -1,5 +1,7 @@
 """Worker sessions and the box connections that they carry."""
 
+from itertools import chain
+
 from msgspec.structs import replace
 
 from lomara.core.boxes.receipts import archive_receipts
@@ -185,7 +187,8 @@ def _enforce_max_leases(context: Context, resumed: Lease) -> None:
         if not (resumed.running and exceeds_max_leases(state, job)):
             continue
         leases = (state.boxes[box].leases[job.leases[box]] for box in reversed(job.leases))
-        youngest = next((x for x in leases if x.running and x.is_interruptible), None)
+        candidates = chain(leases, [resumed])  # It may be in job.next_leases.
+        youngest = next((x for x in candidates if x.running and x.is_interruptible), None)
         if youngest is None:
             continue
         is_youngest_kept = _is_kept_by_sibling(state, youngest, job)
