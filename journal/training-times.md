@@ -55,3 +55,6 @@ and it moves more of the cost to the others. The present rule already leaves the
 
 Three staggered synchronous tasks kept the share on their test's seed, but on only 3 of 12 seeds, with a mean of 0.866.
 They now keep it on 2, with a mean of 0.859, and the test takes all 12.
+
+Long leases that arrive on boxes without suspension kept it on 5 of 8 seeds, with a mean of 0.888. They now keep it on 3, with
+a mean of 0.893, and their test takes all 8.
