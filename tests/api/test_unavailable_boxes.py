@@ -80,9 +80,12 @@ def test_min_updates_is_at_fault_if_all_boxes_together_are_too_few():
     assert get_status(leader, 5)[1].outlook.limiting_setting == "min_updates"
 
 
-def test_key_that_the_agents_are_too_old_for_is_at_fault():
-    leader = create_leader(min_updates=5, tensor_order=("head", "trunk"))
-    assert get_status(leader, 5)[1].outlook.limiting_setting == "tensor_order"
+@pytest.mark.parametrize(
+    ("key", "value"), [("tensor_order", ("head", "trunk")), ("encoding", "quantized")]
+)
+def test_key_that_the_agents_are_too_old_for_is_at_fault(key, value):
+    leader = create_leader(min_updates=5, **{key: value})
+    assert get_status(leader, 5)[1].outlook.limiting_setting == key
 
 
 def test_failing_boxes_are_not_taken_for_slow_ones():

@@ -33,9 +33,8 @@ def _find_refusal(job: Requirements, capacity: Capacity) -> Cause | None:
         return Cause("tenant", "tenant", "do not accept its tenant")
     if (condition := find_unmet_condition(capacity, spec)) is None:
         return None
-    setting = next(
-        (key for key in ("config", "tensor_order", "frozen_tensors") if key in condition), "privacy"
-    )
+    keys = ("config", "tensor_order", "encoding", "frozen_tensors")
+    setting = next((key for key in keys if key in condition), "privacy")
     rules = capacity.privacy
     if rules and spec.min_updates < rules.min_boxes:
         setting = (
