@@ -12,11 +12,14 @@ from lomara.protocol.tasks import RESIDUAL_ENCODINGS
 
 _RESOLVE_INTERVAL_SECONDS = 2.0  # Real seconds.
 
+AnswerSource = Callable[[], Awaitable[Receipt | Rejection | None]]
+
 
 @dataclass(slots=True)
 class _Update:
     close: Callable[[bool], None]  # Work.close
     lease: Lease | None
+    query_worker: AnswerSource | None = None
     waiter: asyncio.Task[None] | None = None
     removed: asyncio.Event = field(default_factory=asyncio.Event)
 
@@ -40,9 +43,18 @@ class UnansweredUpdates:
         """Return the leases that may send their updates again."""
         return [update.lease for update in self._updates.values() if update.lease is not None]
 
-    def add_update(self, lease_id: str, close: Callable[[bool], None], lease: Lease | None) -> None:
-        """`lease` is None for an update that an earlier process uploaded."""
-        self._updates[lease_id] = _Update(close, lease)
+    def add_update(
+        self,
+        lease_id: str,
+        close: Callable[[bool], None],
+        lease: Lease | None,
+        query_worker: AnswerSource | None = None,
+    ) -> None:
+        """`lease` is None for an update that an earlier process uploaded.
+
+        query_worker then precedes the Resolve, which would abandon an update that awaits its sum.
+        """
+        self._updates[lease_id] = _Update(close, lease, query_worker)
         if self._is_running:
             self._start_waiter(lease_id, lease)
 
@@ -109,7 +121,8 @@ class UnansweredUpdates:
         self._updates[lease_id].waiter = asyncio.create_task(self._wait_for_answer(lease_id, lease))
 
     async def _wait_for_answer(self, lease_id: str, lease: Lease | None) -> None:
-        if lease is not None and (answer := await lease.wait_for_answer()) is not None:
+        source = lease.wait_for_answer if lease else self._updates[lease_id].query_worker
+        if source is not None and (answer := await source()) is not None:
             self._updates[lease_id].waiter = None
             self.handle_answer(answer)
             return

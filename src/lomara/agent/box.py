@@ -6,6 +6,7 @@ import random
 import time
 from collections import deque
 from collections.abc import Callable
+from functools import partial
 
 from lomara.agent.answers import UnansweredUpdates
 from lomara.agent.capacity import exceeds_capacity, find_refusal
@@ -15,7 +16,7 @@ from lomara.agent.lease import Lease, LeaseContext
 from lomara.agent.pacing import Link
 from lomara.agent.queued import QueuedGrants
 from lomara.agent.selection import CONNECTION_ERRORS, MIN_CONNECT_TIMEOUT_SECONDS, WorkerSelector
-from lomara.agent.work import BoxHost, Outcome
+from lomara.agent.work import BoxHost, Outcome, RestoredUpload
 from lomara.protocol.box import (
     MAX_HELD_COUNT,
     MAX_UNANSWERED_COUNT,
@@ -39,6 +40,7 @@ from lomara.protocol.box import (
 from lomara.protocol.clock import ClusterClock
 from lomara.protocol.duplicates import DUPLICATE_NAME_MESSAGE
 from lomara.protocol.errors import LomaraError
+from lomara.protocol.gateways import split_gateway_address
 from lomara.protocol.uplink import get_max_uplink
 
 logger = logging.getLogger(__name__)
@@ -95,6 +97,7 @@ class Box:
         self._recent_lease_ids: deque[str] = deque(maxlen=_RECENT_LEASE_COUNT)
         self._recent_releases: deque[Release] = deque()  # To repeat in the next Hello.
         self._are_releases_accepted = False  # As in the latest Welcome.
+        self._restored: dict[str, RestoredUpload] = {}  # By lease ID, until the first Welcome.
         self._is_draining = False
         self._displacement_count = 0
         self._is_standby = False  # Its next connection must not displace another.
@@ -130,6 +133,27 @@ class Box:
     def restore_update(self, lease_id: str, close: Callable[[bool], None]) -> None:
         """Before `run`, register an update that an earlier process left without an answer."""
         self._unanswered.add_update(lease_id, close, None)
+
+    def restore_upload(self, upload: RestoredUpload) -> None:
+        """Before `run`. No byte of it is sent until the leader has confirmed its lease."""
+        if upload.is_sent:
+            query_worker = partial(self._query_worker, upload)
+            self._unanswered.add_update(upload.grant.lease, upload.work.close, None, query_worker)
+        else:
+            self._restored[upload.grant.lease] = upload
+
+    async def _query_worker(self, upload: RestoredUpload) -> Receipt | Rejection | None:
+        await self.connected.wait()
+        if self._context.requires_gateway and not split_gateway_address(upload.address)[0]:
+            return None
+        return await self.transfers.query_answer(upload.address, upload.grant.ticket)
+
+    def _resume_uploads(self) -> None:
+        uploads, self._restored = self._restored, {}
+        for upload in uploads.values():
+            lease = self._start_lease(upload.grant, upload)
+            if not upload.is_allowed():
+                lease.abandon()
 
     def set_capacity(self, capacity: Capacity) -> None:
         """Declare another capacity in a new Hello, and stop the newest leases that exceed it."""
@@ -229,9 +253,8 @@ class Box:
     async def _serve_connection(self, connection: ControlConnection) -> None:
         self._connection, address = connection, connection.address
         uploaded = self._unanswered.list_lease_ids()[:MAX_UNANSWERED_COUNT]
-        hello = Hello(
-            PROTOCOL_VERSION, self.name, self.site, self.capacity, list(self._leases), uploaded
-        )
+        running = [*self._restored, *self._leases]
+        hello = Hello(PROTOCOL_VERSION, self.name, self.site, self.capacity, running, uploaded)
         if self._are_releases_accepted and self._host.reports_timings:
             hello.releases = tuple(self._recent_releases)
         self._write_message(connection, hello)
@@ -258,9 +281,10 @@ class Box:
         self._selector.record_gateways(welcome.gateways, address)
         for deferred_message in self._deferred_messages:
             self._write_message(connection, deferred_message)
-        await self._stop_leases(welcome.revoked, "revoked")
         for lease in (*self._leases.values(), *self._unanswered.list_leases()):
             lease.report_extension()
+        self._resume_uploads()
+        await self._stop_leases(welcome.revoked, "revoked")
         while True:
             message = await connection.receive_message()
             if isinstance(message, Grant):
@@ -322,9 +346,14 @@ class Box:
             self._host.record_refusal(grant, reason)
             self._send_message(Release(lease_id, "refused", reason))
             return
+        self._start_lease(grant)
+
+    def _start_lease(self, grant: Grant, restored: RestoredUpload | None = None) -> Lease:
         self._host.record_lease_start(grant)
         max_uplink_mbps = get_max_uplink(self.capacity, grant.uplink_mbps, grant.is_uplink_fixed)
-        self._leases[lease_id] = Lease(grant, max_uplink_mbps, self._context, self._release_lease)
+        lease = Lease(grant, max_uplink_mbps, self._context, self._release_lease, restored)
+        self._leases[grant.lease] = lease
+        return lease
 
     def _queue_grant(self, grant: Grant, predecessor_id: str) -> None:
         self._queued.add_grant(grant, self.clock)
@@ -400,9 +429,10 @@ class Box:
             self._retain_release(release)
             self._send_message(release)
         self._start_successor(lease_id, lease.outcome == "uploaded")
-        if lease.work is None:
+        if lease.work is None or (lease.outcome == "vanished" and lease.is_upload_saved):
             return
-        if not lease.is_body_sent:  # Otherwise it may be acknowledged, whatever the outcome is.
+        # Otherwise it may be acknowledged, whatever the outcome is.
+        if not (lease.is_body_sent or lease.is_restored):
             lease.work.close(is_acknowledged=False)
             return
         self._unanswered.add_update(lease_id, lease.work.close, lease)

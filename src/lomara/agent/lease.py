@@ -16,6 +16,7 @@ from lomara.agent.work import (
     BoxHost,
     HeldOutMetrics,
     Outcome,
+    RestoredUpload,
     ScalarsByTask,
     Update,
     Work,
@@ -87,15 +88,19 @@ class Lease:
         max_uplink_mbps: float,
         context: LeaseContext,
         on_end: Callable[["Lease"], None],
+        restored: RestoredUpload | None = None,
     ) -> None:
         self.grant = grant
         self.uplink_mbps = grant.uplink_mbps  # Its present slice: 0 while it is suspended.
         self.outcome: Outcome = "failed"
         self.error_type: str | None = None
-        self.work: Work | None = None
+        self.work: Work | None = restored.work if restored else None
+        self.is_restored = restored is not None  # So a worker may have all of its update.
+        self.is_upload_saved = self.is_restored  # The next process can resume it.
         self.cached_download: ModelDownload | None = None  # None: the box has no cache for it.
         self._upload: tuple[Upload, Update, CompletedUpload] | None = None
-        self._bulk_address = grant.bulk_address
+        self._saved_address = restored.address if restored else ""  # It may have the last byte.
+        self._bulk_address = self._saved_address or grant.bulk_address
         self._resume_address = ""  # A worker that the lease has left, and its upload has not.
         self.phase_seconds: list[float] = []  # Download, training and upload, without suspensions.
         self._context = context
@@ -111,10 +116,12 @@ class Lease:
         self._active_seconds = 0.0  # Cluster seconds of the present phase, until _active_time.
         self._active_time = time.monotonic()
         self._deadline = self._active_time + context.clock.to_real_seconds(grant.timeout_seconds)
+        if restored is not None:
+            self._deadline = self._active_time + restored.deadline_wall_time - time.time()
         min_upload_bytes = grant.model_size * MIN_UPDATE_FRACTIONS[grant.encoding] * grant.train
         uplink_rate = context.clock.to_real_rate(max_uplink_mbps * BYTES_PER_MEGABIT)
         self._work_deadline = self._deadline - (min_upload_bytes and min_upload_bytes / uplink_rate)
-        self._is_work_done = False
+        self._is_work_done = self.is_restored
         self._timer = self._schedule_expiry()
         self._outages = OutageTimer(
             context.clock.to_real_seconds(grant.max_extension_seconds),
@@ -123,6 +130,9 @@ class Lease:
         )
         self.task = asyncio.create_task(self._run_phases())
         self.task.add_done_callback(self._finish)
+        if restored is not None:
+            # When the earlier process stopped is unknown, so this is an upper bound.
+            self._outages.add_seconds(time.time() - restored.start_wall_time)
 
     def stop(self, outcome: Outcome) -> None:
         # A second cancellation would interrupt the wait for the trainer's exit.
@@ -225,6 +235,7 @@ class Lease:
                         is_earlier_release=self._is_earlier_release,
                         offsets={failed_address: update.size},
                         can_return=self._can_return,
+                        on_body=update.record.save_address if update.record else None,
                     )
         except TimeoutError:
             raise LomaraError("forbidden", "the lease was abandoned during a resend") from None
@@ -273,12 +284,13 @@ class Lease:
         self._active_seconds = 0.0
 
     async def _run_phases(self) -> Outcome:
-        self.work = self._context.host.create_work(self.grant)
-        if not self.uplink_mbps:
-            self.work.set_suspended(True)
-        await self._download_model(self.work)
-        if self.grant.train:
-            await self._context.resolve_earlier_updates(self.grant)
+        if self.work is None:
+            self.work = self._context.host.create_work(self.grant)
+            if not self.uplink_mbps:
+                self.work.set_suspended(True)
+            await self._download_model(self.work)
+            if self.grant.train:
+                await self._context.resolve_earlier_updates(self.grant)
         self._end_phase()
         result = await self.work.compute_result()
         self._end_phase()
@@ -383,6 +395,7 @@ class Lease:
     async def _upload_update(self, update: Update) -> None:
         grant, context, size = self.grant, self._context, update.size
         self.update_size = size
+        self.is_upload_saved = update.record is not None
         names = list(grant.scalars)
         if len(grant.members) > 1 and context.accepts_member_sample_counts:
             names = add_non_finite_markers(names)  # A large family's grant omits some.
@@ -403,6 +416,8 @@ class Lease:
             lease=grant.lease,
         )
 
+        exclusive_address = self._saved_address if context.has_min_sum_size else ""
+
         def resume_upload(offset: int) -> None:
             self.is_body_sent |= pacer.moved_bytes >= size  # That attempt's worker may have it.
             pacer.set_offset(offset)
@@ -422,11 +437,17 @@ class Lease:
                     is_earlier_release=self._is_earlier_release,
                     on_failure=partial(self._outages.record_failure, pacer),
                     can_return=self._can_return,
+                    on_body=update.record.save_address if update.record else None,
+                    offsets={self._saved_address: size} if self.is_restored else None,
+                    exclusive_address=exclusive_address,
                 )
         finally:
             self.is_body_sent |= pacer.moved_bytes >= size
+        self.is_body_sent |= self.is_restored and not upload.is_rejected
         if self.is_body_sent:
             self._upload = (request, update, upload)
+            if update.record is not None:
+                update.record.mark_sent()
             return
         answer = await upload.wait_for_answer()  # The worker answered before the body.
         raise WorkError(answer.code if isinstance(answer, Rejection) else "conflict")

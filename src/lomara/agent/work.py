@@ -22,6 +22,15 @@ class WorkError(Exception):
         self.error_type = error_type
 
 
+class UploadRecord(Protocol):
+    """Keeps an update and its upload's progress for the box's next process."""
+
+    def save_address(self, address: str) -> None:
+        """Called before a worker is sent any byte. It is durable when this returns."""
+
+    def mark_sent(self) -> None: ...
+
+
 @dataclass(slots=True)
 class Update:
     body: Sequence[bytes | memoryview]  # Consecutive parts of a safetensors file.
@@ -30,6 +39,7 @@ class Update:
     scalars: ScalarsByTask = field(default_factory=dict)
     affinity: list[list[float]] | None = None
     member_sample_counts: dict[str, int] | None = None
+    record: UploadRecord | None = None  # None: the update ends with its process.
 
     @property
     def size(self) -> int:
@@ -66,6 +76,19 @@ class Work(Protocol):
 
     def close(self, is_acknowledged: bool) -> None:
         """Free the lease's data. Called once, after the update's answer if there is one."""
+
+
+@dataclass(slots=True)
+class RestoredUpload:
+    """A lease whose upload an earlier process began. Times are Unix seconds."""
+
+    grant: Grant
+    work: Work  # It has its result.
+    address: str  # As last saved.
+    start_wall_time: float
+    deadline_wall_time: float
+    is_sent: bool  # Its last byte had left.
+    is_allowed: Callable[[], bool]  # Whether the local policy says the same about it as then.
 
 
 class VersionCache(Protocol):

@@ -125,6 +125,10 @@ class CompletedUpload:
         self._reply = reply
         self._control_answer = control_answer
 
+    @property
+    def is_rejected(self) -> bool:
+        return isinstance(self._reply, Rejection)
+
     async def query_worker(self) -> "CompletedUpload":
         """Raise OSError or LomaraError, unless the worker has a leader and knows the update."""
         connection, reply = await self._pool.send_request(self.address, Query(self._ticket))
@@ -266,6 +270,8 @@ class BoxTransferClient:
         on_failure: FailureListener = lambda seconds: None,
         offsets: dict[str, int] | None = None,
         can_return: Callable[[str], bool] = lambda address: True,
+        on_body: Callable[[str], None] | None = None,
+        exclusive_address: str = "",
     ) -> CompletedUpload:
         """Send the concatenation of `body`; return once a worker has it or has answered.
 
@@ -273,12 +279,13 @@ class BoxTransferClient:
         answer may come through deliver_answer, which frees the connection for the next lease.
         With is_exclusive, only one address gets the last byte, and UploadOrphanedError is raised if
         get_addresses then omits it. An is_earlier_release address gets no member_sample_counts.
-        See PartialUploads for `offsets` and can_return.
+        See PartialUploads for `offsets` and can_return. on_body gets each address before it is
+        sent any byte. exclusive_address may have had the last byte from an earlier process.
         """
         parts = [memoryview(part).cast("B") for part in body if part]
         if is_exclusive:
             parts[-1:] = parts[-1][:-1], parts[-1][-1:]
-        body_count, exclusive_address = 0, ""
+        body_count = 0
         partial_uploads = PartialUploads(
             self._pool,
             request.ticket,
@@ -325,6 +332,8 @@ class BoxTransferClient:
             connection, reply = await self._pool.send_request(address, header, channel)
             with self._pool.abort_on_error(connection):
                 if isinstance(reply, Continue):
+                    if on_body is not None:
+                        on_body(address)
                     if body_count or reply.offset:
                         on_resume(reply.offset)
                     partial_uploads.record_offset(reply.offset)
@@ -349,6 +358,15 @@ class BoxTransferClient:
             )
         finally:
             partial_uploads.close()
+
+    async def query_answer(self, address: str, ticket: str) -> Receipt | Rejection | None:
+        """Wait for the answer to a complete upload. Return None if its worker cannot give one."""
+        try:
+            connection, reply = await self._pool.send_request(address, Query(ticket))
+        except (OSError, LomaraError):
+            return None
+        upload = CompletedUpload(self._pool, address, ticket, connection, reply, None)
+        return await upload.wait_for_answer()
 
     async def _retry_transfer(
         self,

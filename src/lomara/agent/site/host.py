@@ -13,6 +13,7 @@ from lomara.agent.site.frozen import FrozenFiles, get_frozen_path
 from lomara.agent.site.policy import TIMINGS_SCALAR, Policy
 from lomara.agent.site.pool import TrainerPool
 from lomara.agent.site.programs import Programs
+from lomara.agent.site.saved_uploads import load_upload
 from lomara.agent.site.storage import StateDirectory
 from lomara.agent.site.work import TaskHistory, TrainerWork
 from lomara.agent.work import BoxHost, FrozenTransfer, Outcome, Update, VersionCache, Work
@@ -70,7 +71,10 @@ class SiteHost(BoxHost):
         cache.download = lambda path: connector.download(path, box.downlink, box.clock)
         box.require_gateway(self.policy.require_gateway)
         for files in self.state.recover_leases(name):
-            box.restore_update(files.lease, files.close)
+            if upload := load_upload(files, lambda: self.policy):
+                box.restore_upload(upload)
+            else:
+                box.restore_update(files.lease, files.close)
         return box
 
     def find_refusal(self, grant: Grant) -> str | None:

@@ -1,5 +1,6 @@
 """The site's policy file: what a box offers, what it runs and what may leave it."""
 
+import hashlib
 import json
 import os
 import sys
@@ -133,6 +134,12 @@ class Policy(_Table):
             encode_settings(self.datasets.get(grant.dataset)),
             self._select_bundle_rules(grant) if grant.bundle else self.trainers.get(grant.trainer),
         )
+
+    def compute_rules_digest(self, grant: Grant) -> str:
+        """Like select_rules, for another process. A sandbox may have shown a path that is added."""
+        rules = (self.select_rules(grant), self.list_dataset_paths() if grant.bundle else None)
+        encoded = encode_settings(to_builtins(rules, order="deterministic"))
+        return hashlib.sha256(encoded.encode()).hexdigest()
 
     def _select_bundle_rules(self, grant: Grant) -> object:
         rules, dataset = self.bundles, self.datasets.get(grant.dataset)

@@ -7,7 +7,7 @@ import time
 from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Literal
+from typing import Any, Literal, TypeVar
 
 import msgspec
 
@@ -30,11 +30,14 @@ logger = logging.getLogger(__name__)
 _RECORD_FILE_NAME = "lease.json"
 _MAX_RESIDUAL_AGE_SECONDS = 7 * 86400
 
+_Upload = TypeVar("_Upload")
+
 
 class _LeaseRecord(msgspec.Struct):
     lease: str
     residual_name: str
     format_version: Literal[1] = 1
+    upload: Any = None  # See saved_uploads.py.
 
 
 @dataclass(frozen=True)
@@ -45,11 +48,19 @@ class LeaseFiles:
     directory: Path
     residual_path: Path
 
-    def mark_upload_start(self) -> None:
-        """From now on, a restarted agent asks the cluster for this update's answer."""
+    def mark_upload_start(self, upload: msgspec.Struct) -> None:
+        """From now on, a restarted agent resumes this update, or asks for its answer."""
         (self.directory / MODEL_FILE_NAME).unlink()
-        record = _LeaseRecord(self.lease, self.residual_path.name)
+        self.save_record(upload)
+
+    def save_record(self, upload: msgspec.Struct) -> None:
+        record = _LeaseRecord(self.lease, self.residual_path.name, upload=upload)
         write_file_atomically(self.directory / _RECORD_FILE_NAME, msgspec.json.encode(record))
+
+    def load_upload(self, upload_type: type[_Upload]) -> _Upload | None:
+        content = (self.directory / _RECORD_FILE_NAME).read_bytes()
+        upload = msgspec.json.decode(content, type=_LeaseRecord).upload
+        return None if upload is None else msgspec.convert(upload, upload_type, str_keys=True)
 
     def close(self, is_acknowledged: bool) -> None:
         """Delete the files. The residual of an acknowledged update replaces the job's last one."""

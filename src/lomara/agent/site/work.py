@@ -14,6 +14,7 @@ from lomara.agent.site.policy import AFFINITY_SCALAR, TIMINGS_SCALAR, Policy
 from lomara.agent.site.pool import TrainerPool
 from lomara.agent.site.programs import Programs
 from lomara.agent.site.residuals import load_inherited_residual, record_merged_job
+from lomara.agent.site.saved_uploads import save_upload
 from lomara.agent.site.storage import StateDirectory
 from lomara.agent.site.timing import LeaseTimer
 from lomara.agent.site.versions import VersionFiles
@@ -145,7 +146,7 @@ class TrainerWork:
         if (privacy := self._grant.privacy) is not None:
             result = WorkResult()
             result.update = await asyncio.to_thread(self._clip_update, summary, privacy.clip_norm)
-        self._files.mark_upload_start()
+        save_upload(self._files, self._grant, self._policy, result, self._deadline)
         return result
 
     def set_suspended(self, is_suspended: bool) -> None:
