@@ -306,6 +306,7 @@ VIRTUAL_TIME_MODULE = SimpleNamespace(
         "time": lambda: 1e9 + asyncio.get_running_loop().time(),
         "monotonic": lambda: asyncio.get_running_loop().time(),
         "thread_time": lambda: 0.0,
+        "perf_counter": lambda: 0.0,
     }
 )
 
