@@ -151,9 +151,13 @@ def test_bundle_sees_only_what_the_site_allows(hospital, tmp_path, monkeypatch):
 def test_agent_reads_no_link_or_pipe_from_the_sandbox(hospital, statement):
     body = f"""
 import lomara.agent.training.execution as execution
-def plant_file(path, content):
+write_update = execution.write_update
+def plant_file(request, *arguments):
+    digest = write_update(request, *arguments)
+    os.unlink(path := os.path.join(request.lease_directory, "residual.safetensors"))
     {statement}
-execution.write_file_atomically = plant_file
+    return digest
+execution.write_update = plant_file
 """
     name = "planted-" + statement[3:9]
     hospital.start_box(name, bundles={})

@@ -12,7 +12,7 @@ from lomara.leadership.controller import Controller
 from lomara.protocol import link
 from lomara.protocol.box import Capacity, Evaluation, Hello, Release, Resolve
 from lomara.protocol.site_api import Approval
-from lomara.protocol.tasks import ModelInfo, PrivacyBudget, TaskSpec
+from lomara.protocol.tasks import ModelInfo, PrivacyBudget, QuantizedSize, TaskSpec
 from lomara.protocol.validation import convert_table
 from lomara.protocol.values import Blob, create_blob_id
 
@@ -35,7 +35,7 @@ SUBMITTED_VALUES = {
     "uplink_mbps": [None, None, 5.0, 15.0],
     "max_staleness": [0, 2, 100],
     "max_leases": [None, None, 2],
-    "target_updates": [None, 1, 3],
+    "target_updates": [None, 1, 3, "all"],
     "abort_seconds": [None, None, 30.0],
     "retain_versions": [1, 2, 10],
     "best_metric": [None, "loss", "accuracy"],
@@ -61,7 +61,9 @@ PATCHED_VALUES = SUBMITTED_VALUES | {
     "bundle": [*BUNDLES, None],
     "max_versions": [None, 0, 1, 2, 4, 30],
     "optimizer": [{"name": "fedadam"}, {"momentum": 0.5}, {"buffer_tensors": ["x"]}, None],
-    "encoding": ["native", "int8"],
+    "encoding": ["native", "int8", "quantized"],
+    "bits_per_parameter": [None, 0.25, 8.0],
+    "frozen_tensors": [[], ["base.*"]],
     "privacy": [PRIVACY, None],
     "config": [*CONFIGS, {"rate": None}, None, {"seed": 2**127}],
     "best_metric": [None, "loss", "recall"],
@@ -80,7 +82,7 @@ class CommandSequence:
         self.shared_keys = {  # Tasks merge only if they agree on these.
             "dataset": "data",
             "max_versions": choose([None, None, 1, 3]),
-            "encoding": choose(["native", "int8"]),
+            "encoding": choose(["native", "int8", "quantized"]),
             **choose([{"trainer": "trainer"}, {"bundle": BUNDLES[0]}]),
         }
 
@@ -170,7 +172,7 @@ class CommandSequence:
             *(("data",), ("trainer", "other"), choose([None, None, None, ("north",)])),
             max_suspended_leases=choose([0, 2]),
             bundles=None,
-            features=("config_lists", "clipping"),
+            features=("config_lists", "clipping", "quantized"),
         )
         box = self.state.boxes.get(name)
         if box and self.draw_bool(0.9):
@@ -246,6 +248,8 @@ class CommandSequence:
         table = {key: self.random.choice(values) for key, values in SUBMITTED_VALUES.items()}
         table |= self.shared_keys | {"name": name}
         info = ModelInfo(10**6, 25, 1.0, 80, "trunk")
+        info.quantized_size = QuantizedSize(250_000, 300)
+        info.trunk_quantized_size = QuantizedSize(20, 30)
         if self.draw_bool(0.05):
             table |= {"max_versions": 0, "evaluation_box_count": 2, "merge_family": None}
         elif self.draw_bool(0.05):

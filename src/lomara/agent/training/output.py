@@ -62,7 +62,7 @@ def _write_dense_update(
     directory, residual = Path(request.lease_directory), None
     if request.encoding in RESIDUAL_ENCODINGS:
         residual = _load_residual(Path(request.residual_path))
-    partial_path = directory / f"{RESIDUAL_FILE_NAME}.partial"
+    residual_path = directory / RESIDUAL_FILE_NAME  # Only a receipt makes it the job's residual.
     update = encode_update(
         base,
         trained,
@@ -70,12 +70,11 @@ def _write_dense_update(
         residual,
         statistic_names,
         allocate_update=partial(_create_mapped_file, directory / UPDATE_FILE_NAME),
-        allocate_residual=partial(_create_mapped_file, partial_path),
+        allocate_residual=partial(_create_mapped_file, residual_path),
     )
     if update.residual:
-        with partial_path.open("rb") as file:
+        with residual_path.open("rb") as file:
             os.fsync(file.fileno())
-        partial_path.replace(directory / RESIDUAL_FILE_NAME)
     return compute_digest(update.data)
 
 
