@@ -14,7 +14,6 @@ and "Proof" that the journal shows two cases that no rule can tell apart, or a b
 | K15 | Short leases at `max_leases` miss the share | `scheduling/test_known_misses.py::test_workload_keeps_the_share` | Proof |
 | K18 | Transfers cost the quorum | `faults/test_queued_links.py::test_equal_queues_on_all_links_start_no_election` | Yes |
 | K19 | Slow receipts add sums | `leadership/test_pools.py::test_slow_receipts_add_no_sums_to_a_congested_link` | Yes |
-| K28 | A gateway's restart discards partial uploads | `gateway/test_power_loss.py::test_partial_upload_resumes_after_a_restart` | On paper |
 | K38 | Memory grows for an hour; no leak is established | None | No |
 | 4.4 | One aggregation exceeds the memory budget | `aggregator/test_rounds.py::test_one_aggregation_fits_the_memory_budget` | Yes |
 | 4.11 | A late box has no partners | `core/test_min_sum_size.py::test_last_box_has_partners_after_a_slow_box_of_another_site_vanishes` | Proof |

@@ -1,0 +1,36 @@
+# Uploads that outlast their worker or their agent
+
+## Problem
+
+With the leader's node killed or paused every 7 s, `9d0441e` kept a useful share of 0.51 on combined nodes and 0.94 with separate
+coordinators. So elections cost little: the work was lost with the aggregator, and 310 of 311 lost leases had finished training. A worker
+deleted its spool at its start, and a slow box's 200 MB lease has a margin of about 3%.
+
+## Design
+
+Only the chosen options were built, so the others have no numbers.
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| Which uploads reach the disk? | All; those expected to be slow; those that have lasted 5 s | The last. It needs no estimate, and a small update's path only gains a comparison. |
+| How does a slow upload in memory get there? | It takes a file instead; a copy is written behind it | A copy, with direct I/O. A file must be read back and hashed again for its sum, and a copy is read only after a restart. |
+| What is the surviving offset? | The file's size; an fsynced offset; digests of segments | Digests in one index for all uploads. Spool files are reused, so their size says nothing. An fsync for each upload was the reason that this was not built earlier. The update's own digest would find damage only after the remaining bytes were sent. |
+| What does the box do meanwhile? | Wait; start again elsewhere; both | Both. Waiting loses if the node is dead, and nothing tells that from a restart. The price is the bytes sent to the second worker. |
+| Who measures lost time? | The leader, from sessions; the box | The box. The leader sees neither a failure of under 5 s nor the bytes that are repeated. A box's own outage then counts too, which does no harm within the limit. |
+| How does a worker learn of an extension? | A new ticket; the limit is in the first ticket | The latter. A new ticket needs a reply, and a reconnection in the middle of an upload. The leader decides at the commit in any case. |
+| Is a complete update restored whole? | With its ticket and header, as on gateways; only its bytes | Only its bytes. Its box sends the header again, so one mechanism covers both. |
+| Does a stop wait for long uploads? | Yes; no | No. They take minutes, and resume anyway. A drain waits, since its node may not return. |
+
+A restarted agent lists its lease as running and sends nothing before the welcome, which brings revocations and the site's gateways.
+It compares a digest of the policy's rules for that lease. It saves each worker's address before that worker gets a byte, because with
+`min_sum_size` only one gateway may get the last.
+
+## Mistakes
+
+- The first checkpoints of a slow upload were empty. A worker wakes for a body only once 256 KiB or more have arrived, so the bytes were
+  in the socket. A slow upload now wakes it after 2 s of its slice.
+- The box's detector of slow links took three windows with restarts for a slow link. In the first run, leases of different boxes expired
+  in the same second, hundreds of seconds before their deadlines. That is the likely cause; a failure now resets the detector.
+- The first runs limited the drain to 120 s. That cut off the long leases of the last window, and gave a useful share of 0.56 although
+  only 23 of 3,411 leases had been lost. The release lost 187 of 3,633 in the same setting.
+- Five of these clusters on three cores starved each other, and their runs were discarded.
