@@ -21,6 +21,7 @@ from consortium_variants import VARIANTS, create_variant
 from msgspec.structs import replace
 
 from lomara.protocol.link import GrantLeases, Order
+from lomara.simulation.virtual.cells import VirtualCell
 from lomara.simulation.virtual.generator import generate_workload
 from lomara.simulation.virtual.simulator import Simulator
 from lomara.simulation.virtual.solo import simulate_alone
@@ -36,11 +37,11 @@ class MisdeclaredSimulator(Simulator):
         super().__init__(workload)
         self._tenant, self._training_factor = workload.tenants[0].name, training_factor
 
-    def _deliver(self, order: Order) -> None:
+    def _deliver(self, cell: VirtualCell, order: Order) -> None:
         if isinstance(order, GrantLeases) and order.terms.tenants == [self._tenant]:
             seconds = order.terms.train_seconds * self._training_factor
             order = replace(order, terms=replace(order.terms, train_seconds=seconds))
-        super()._deliver(order)
+        super()._deliver(cell, order)
 
 
 def create_workloads(arguments: argparse.Namespace) -> dict[str, Workload]:
