@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from lomara.core import commands
 from lomara.core.boxes.site_rules import get_site_rules
 from lomara.core.state import AuditEntry, ClusterState, EnrolmentToken, Refusal
+from lomara.core.tasks.archives import select_archive_records
 from lomara.leadership.controller import Controller
 from lomara.protocol import link
 from lomara.protocol.box import Capacity, Evaluation, Hello, Release, Resolve
@@ -119,6 +120,7 @@ class CommandSequence:
             self.set_weight: 2,
             self.split_job: 1,
             self.pin_version: 1,
+            self.archive_versions: 2,
             self.lose_blobs: 2,
             self.change_bundles: 1,
             self.change_site_rules: 1,
@@ -301,6 +303,14 @@ class CommandSequence:
         name = self.random.choice(TASKS)
         number = self.choose_version(name, (-3, 1))
         self.request(commands.PinVersion(name, number, self.draw_bool(0.6)))
+
+    def archive_versions(self):
+        """Another step may come between the selection of the records and the command."""
+        for name, task in list(self.state.tasks.items()):
+            if numbers := [record.number for record in select_archive_records(task)]:
+                if self.draw_bool(0.2):
+                    self.random.choice([self.delete_task, self.finish_aggregations])()
+                self.request(commands.ArchiveVersions(name, task.id, numbers, self.create_blob()))
 
     def lose_blobs(self):
         """The leader's next scan finds them readable again."""

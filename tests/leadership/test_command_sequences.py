@@ -13,6 +13,7 @@ from leadership.command_sequences import NODES, PATCHED_VALUES, CommandSequence
 
 from lomara.core import commands
 from lomara.core.state import ClusterState
+from lomara.core.tasks import archives
 from lomara.leadership.controller import Controller
 from lomara.leadership.formats import decode_batch, decode_snapshot, encode_batch, encode_snapshot
 from lomara.protocol import link
@@ -23,6 +24,13 @@ pytestmark = pytest.mark.slow
 
 SEED_COUNT = int(os.environ.get("LOMARA_SEED_COUNT", "40"))
 STEP_COUNT = 400
+
+
+@pytest.fixture(autouse=True)
+def archive_records_early(monkeypatch):
+    """A sequence publishes only a few versions of each task."""
+    monkeypatch.setattr(archives, "RECENT_RECORD_COUNT", 1)
+    monkeypatch.setattr(archives, "MIN_ARCHIVE_RECORD_COUNT", 1)
 
 
 class CheckedSequence(CommandSequence):
