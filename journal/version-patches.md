@@ -48,7 +48,7 @@ Here each round moves 20,000 values a fraction of the way to a noisy optimum, wi
 | Always 1.7 bits | Stable, but a box that is 4 versions behind downloads 1/5 of the model, also when the changes are noise. |
 | Regress the round's change on the residual, and take `2.5 * slope ** 0.55` bits, up to 1.8 | Stable with `fedavg`, but it takes a steady drift for feedback. Real training and the simulated fleet both got the highest rate, and `consortium` downloaded 1/14. `fedavgm` still diverged. |
 | The same, with a moving average of the changes as a second variable, at a decay of 0.5 | It misses delayed feedback: at a staleness of 2 the error reached 250. |
-| **At a decay of 0.95: `3 * sqrt(slope)` bits up to 1.8, and 4 bits above a slope of 1.2** | Chosen. The average costs a sample of at least 16,384 values of each tensor in the optimizer state. |
+| **At a decay of 0.95: `3 * sqrt(slope)` bits up to 1.8, and 4 bits above a slope of `1.2 / (1 + staleness / 4)`** | Chosen. The average costs a sample of at least 16,384 values of each tensor in the optimizer state. |
 
 The error after 160 rounds, and the mean rate, at a planned 0.25 bit:
 
@@ -57,12 +57,12 @@ The error after 160 rounds, and the mean rate, at a planned 0.25 bit:
 | 0.02 | 0 | `fedavg` | 0.043 | 0.043, 1.86 bits | 0.039, 0.40 |
 | 0.3 | 0 | `fedavg` | 0.021 | 0.024, 1.02 | 0.021, 1.49 |
 | 1 | 0 | `fedavg` | 0.05 | 0.065, 1.51 | 0.053, 1.83 |
-| 1 | 2 | `fedavg` | 0.12 | 0.53, 1.81 | 0.21, 3.90 |
-| 0.3 | 5 | `fedavg` | 0.018 | 0.02, 0.91 | 0.019, 1.22 |
+| 1 | 2 | `fedavg` | 0.12 | 0.53, 1.81 | 0.2, 3.96 |
+| 0.3 | 5 | `fedavg` | 0.018 | 0.02, 0.91 | 0.019, 1.93 |
 | 1 | 0 | `fedavgm` | 0.13 | 500,000, 1.85 | 0.19, 4.11 |
 
-The chosen rule reacts later. With a fraction of 1 and a staleness of 2, FedAvg is near its own limit, and the error is 1.2 after 30 rounds against 0.6 for exact versions and 0.77 for the
-first regression. From a planned 0.85 bit that case never reaches the slope of 1.2, and ends at 0.51. Above that slope the estimate is inflated by the changes' own oscillation, so the rate is a constant.
+The chosen rule reacts later. With a fraction of 1 and a staleness of 2, FedAvg is near its own limit, and the error is 1.1 after 30 rounds against 0.6 for exact versions and 0.77 for the
+first regression. With a fixed limit of 1.2, that case stayed at a slope of 1 and an error of 0.5 to 0.7. Above that slope the estimate is inflated by the changes' own oscillation, so the rate is a constant.
 
 A low rate also delays a drift. `benchmarks/version_patches.py`, with 50 updates a round; about 0.5 bit of each figure is this small model's exact tensors:
 
@@ -72,6 +72,12 @@ A low rate also delays a drift. `benchmarks/version_patches.py`, with 50 updates
 | 0.25 | None | 0.830 | 92.8% | 0.75 |
 | 0.25 | First regression | 0.715 | 92.9% | 2.33 |
 | 0.25 | Chosen | 0.755 | 92.9% | 0.93 |
+
+## On real processes
+
+`lomara bench workload consortium --encoding quantized --fleet-scale 0.02 --size-scale 0.05 --time-scale 6` downloaded 0.0713 of float32 for an update with the first
+regression, and 0.0558 with the second, before its limit followed the staleness. Each is one run, without first downloads, and all 203 versions were recomputed.
+By task the second was 0.04 to 0.10: the highest are the models of 100 kB, whose exact tensors do not shrink.
 
 ## CPU time
 

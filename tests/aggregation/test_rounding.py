@@ -121,7 +121,9 @@ def train_toward_optimum(fraction, staleness, optimizer=None):
     for _ in range(160):
         base = view_tensors(models[-1 - staleness])["weight"]
         delta = fraction * (generator.normal(optimum, 0.05) - base) / np.sqrt(1 + staleness)
-        result = aggregate(models[-1], {"weight": delta}, state, 0.25, optimizer)
+        result = aggregate(
+            models[-1], {"weight": delta}, state, 0.25, optimizer, mean_staleness=staleness
+        )
         models.append(result.model)
         state, max_size = result.optimizer_state, max(max_size, len(result.rounding.patch))
     return np.std(view_tensors(models[-1])["weight"] - optimum), max_size / len(models[0])

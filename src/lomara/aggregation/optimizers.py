@@ -100,6 +100,7 @@ def aggregate_round(
     has_unknown_variances: bool = False,
     add_noise: _Noise | None = None,
     patch_bits: float | None = None,
+    mean_staleness: float = 0.0,
     allocate: Callable[[int], memoryview] = allocate_buffer,
     thread_count: int = 1,
 ) -> AggregationResult:
@@ -189,10 +190,10 @@ def aggregate_round(
     base_versions = statistics.kept_versions if statistics and statistic_names else None
     rounding = None
     if patch_bits is not None and rounding_states:
-        min_bits = {
-            name: compute_stable_bits(measure_feedback(previous_states[name], state), optimizer)
-            for name, state in rounding_states.items()
-        }
+        min_bits = {}
+        for name, state in rounding_states.items():
+            fraction = measure_feedback(previous_states[name], state)
+            min_bits[name] = compute_stable_bits(fraction, optimizer, mean_staleness)
         rounding = round_model(model, output, rounding_states, patch_bits, min_bits, thread_count)
     return AggregationResult(output, model_norm, output_state, base_versions, rounding)
 

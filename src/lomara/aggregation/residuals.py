@@ -22,6 +22,7 @@ _BITS_FACTOR = 3.0
 _MAX_DAMPED_BITS = 1.8
 # Beyond this fraction the training itself oscillates, as with momentum or near its stability limit.
 _MAX_DAMPED_FRACTION = 1.2
+_STALENESS_FACTOR = 0.25  # A delay lowers that limit.
 _AMPLIFIED_BITS = 4.0
 
 
@@ -74,9 +75,10 @@ def measure_feedback(previous: RoundingState | None, state: RoundingState) -> fl
     return fraction if fraction > 0 else 0.0  # It is NaN if the residual is zero.
 
 
-def compute_stable_bits(fraction: float, optimizer: OptimizerSpec) -> float:
+def compute_stable_bits(fraction: float, optimizer: OptimizerSpec, mean_staleness: float) -> float:
     """Return the least bits for each value of a tensor with that result of measure_feedback."""
     # The steps of fedadam are bounded, so it amplifies nothing.
-    if fraction > _MAX_DAMPED_FRACTION and optimizer.name != "fedadam":
+    max_fraction = _MAX_DAMPED_FRACTION / (1 + _STALENESS_FACTOR * mean_staleness)
+    if fraction > max_fraction and optimizer.name != "fedadam":
         return _AMPLIFIED_BITS
     return min(_BITS_FACTOR * math.sqrt(fraction), _MAX_DAMPED_BITS)

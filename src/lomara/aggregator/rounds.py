@@ -222,6 +222,7 @@ class RoundAggregator:
             has_unknown_variances=order.has_unknown_variances,
             add_noise=partial(add_gaussian_noise, deviation=deviation) if deviation else None,
             patch_bits=order.patch_bits,
+            mean_staleness=order.mean_staleness,
             allocate=context.buffers.allocate,
             thread_count=THREADS_PER_OPERATION,
         )

@@ -8,7 +8,11 @@ from dataclasses import dataclass, field
 from lomara.core.blobs import get_blob
 from lomara.core.jobs.members import create_head_rules, get_optimizer
 from lomara.core.jobs.patches import plan_patch_bits
-from lomara.core.rounds.learning_rates import compute_recent_staleness, set_default_learning_rate
+from lomara.core.rounds.learning_rates import (
+    compute_mean_staleness,
+    compute_recent_staleness,
+    set_default_learning_rate,
+)
 from lomara.core.rounds.statistics import plan_statistics
 from lomara.core.state import ClusterState, Job, Round, Worker
 from lomara.core.tasks.frozen import find_job_frozen
@@ -326,6 +330,7 @@ class AggregationDispatcher:
             manifest["has_lost_base"] = True
         head_rules = create_head_rules(self._state, job, sealed)
         first_manifest, *other_manifests = encode_manifests(job, sealed, manifest)
+        patch_bits = plan_patch_bits(self._state, job)
         return AggregateRound(
             inputs=self._create_inputs(job, sealed),
             total_weight=sealed.total_weight,
@@ -339,7 +344,8 @@ class AggregationDispatcher:
             noise_deviation=noise_deviation,
             statistics=statistics,
             frozen=find_job_frozen(self._state, job),
-            patch_bits=plan_patch_bits(self._state, job),
+            patch_bits=patch_bits,
+            mean_staleness=compute_mean_staleness(sealed.entries) if patch_bits else 0.0,
             has_unknown_variances=self._state.tasks[job.tasks[0]].info.has_unknown_statistics,
             tensor_orders=list_tensor_orders(self._state.tasks[name].spec for name in job.tasks),
         )

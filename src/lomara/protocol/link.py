@@ -518,6 +518,7 @@ class AggregateRound(Tagged, tag="MergeRound"):
     tensor_orders: TensorOrders | None = None  # To record in the next model's metadata.
     patch_bits: float | None = None  # For each parameter of the patch. None: round nothing.
     frozen: FrozenBlob | None = None
+    mean_staleness: float = 0.0  # Of its updates, by weight. Set only with patch_bits.
 
 
 class ComposeJob(Tagged):

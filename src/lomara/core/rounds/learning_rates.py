@@ -17,11 +17,15 @@ def compute_recent_staleness(
     """
     if optimizer.name != "fedavgm":
         return 0.0
+    return max(compute_mean_staleness(entries), optimizer.momentum * previous_staleness)
+
+
+def compute_mean_staleness(entries: Iterable[ManifestEntry]) -> float:
     total_staleness = total_weight = 0.0
     for entry in entries:
         total_staleness += entry.weight * entry.staleness
         total_weight += entry.weight
-    return max(total_staleness / total_weight, optimizer.momentum * previous_staleness)
+    return total_staleness / total_weight
 
 
 def set_default_learning_rate(optimizer: OptimizerSpec, recent_staleness: float) -> OptimizerSpec:
