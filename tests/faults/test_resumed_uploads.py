@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 
 import numpy as np
 import pytest
@@ -10,6 +11,7 @@ from support.scripted_worker import wait_until
 
 from lomara.agent.pacing import Pacer
 from lomara.config import get_bulk_offset
+from lomara.deployment.maintenance import wait_until_safe
 from lomara.protocol.box import EXTENSION_FEATURE, Receipt
 from lomara.protocol.tensors import serialize_tensors
 from lomara.protocol.values import BYTES_PER_MEGABIT
@@ -164,3 +166,30 @@ async def test_clean_stop_commits_the_updates_that_wait_for_a_sum(start_cluster,
         assert client.list_pending_leases("task").leases == [host.grants[0].lease]
         await wait_until(lambda: host.answers)
     assert (host.answers[0], resumed_offsets) == (Receipt(host.grants[0].lease), [])
+
+
+async def test_long_uploads_outlast_repeated_faults_of_the_leaders_node(start_cluster):
+    """Each upload needs most of its lease's time, and meets the faults of several nodes."""
+    injector, hosts = start_cluster(), [HeldHost(UPDATE) for _ in range(3)]
+    async with contextlib.AsyncExitStack() as stack:
+        client = stack.enter_context(injector.cluster.create_client())
+        for index, host in enumerate(hosts):
+            host.may_upload.set()
+            arguments = (f"sim-{index}", get_mbps(40), host, f"node{index}", (EXTENSION_FEATURE,))
+            await start_box(stack, injector.cluster, *arguments)
+        await wait_until(lambda: client.get_status().online_box_count == len(hosts))
+        submit_task(client, MODEL, min_updates=len(hosts), round_seconds=50, max_staleness=0)
+        await wait_until(lambda: all(host.is_training for host in hosts))
+
+        for action in itertools.cycle(("kill", "kill", "pause")):
+            if all(host.outcomes for host in hosts):
+                break
+            nodes = await injector.select_nodes("leader")
+            await injector.start_fault(action, nodes)
+            await asyncio.sleep(2)
+            injector.end_fault(action, nodes)
+            await asyncio.to_thread(wait_until_safe, client, 90)
+            await asyncio.sleep(2)
+
+        for host in hosts:
+            await assert_update_is_published(client, host)
