@@ -12,7 +12,7 @@ from support.gateways import submit_task
 from support.waiting import wait_until_async
 
 from lomara.gateway.policy import GatewayDirectory
-from lomara.gateway.service import _reassign_held_updates
+from lomara.gateway.service import _delete_unused_spools, _reassign_held_updates
 from lomara.gateway.update_store import HeldUpdates, UpdateRecord
 from lomara.protocol.errors import LomaraError
 from lomara.transport.messages import Continue, Upload
@@ -157,3 +157,15 @@ def test_files_of_a_removed_worker_are_moved_durably(tmp_path, monkeypatch):
     _reassign_held_updates(directory, 1)
 
     assert listings == [["sum.members"], []]  # The destination, and then the source.
+
+
+def test_partial_uploads_of_a_removed_worker_are_deleted(tmp_path):
+    directory = GatewayDirectory(tmp_path)
+    paths = [directory.get_spool_directory(index) / "0" for index in range(2)]
+    for path in paths:
+        path.parent.mkdir(parents=True)
+        path.touch()
+
+    _delete_unused_spools(directory, 1)
+
+    assert [path.exists() for path in paths] == [True, False]

@@ -173,6 +173,7 @@ class UploadReceiver:
         self._restored = {
             label.lease: (label, slot) for label, slot in spool.restore_uploads().items()
         }
+        self.saves_complete_uploads = True  # False if the SumWriter keeps them on disk itself.
         self._recent_answers = RecentAnswers()
         # Bounds the spool files that are in memory at once.
         self._validations = asyncio.Semaphore(COMPUTE_THREAD_COUNT)
@@ -276,7 +277,11 @@ class UploadReceiver:
             upload.label = UploadLabel(ticket.lease, upload.digest, expiry_wall_time)
 
     def _list_labelled_slots(self) -> dict[UploadLabel, Slot]:
-        slots = {x.label: x.slot for x in self._uploads.values() if x.label is not None}
+        slots = {
+            upload.label: upload.slot
+            for upload in self._uploads.values()
+            if upload.label and (upload.outcome is None or self.saves_complete_uploads)
+        }
         return dict(self._restored.values()) | slots
 
     def _drop_restored_upload(self, lease_id: str) -> None:

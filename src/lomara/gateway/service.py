@@ -17,6 +17,7 @@ from lomara.protocol.errors import LomaraError
 from lomara.runtime.children import stop_children
 from lomara.runtime.files import (
     create_state_directory,
+    delete_directory,
     lock_directory,
     sync_directory,
     write_file_if_changed,
@@ -51,6 +52,7 @@ async def run_gateway(policy: GatewayPolicy, token: str | None, name: str | None
         await fetch_settings(policy, directory)  # A refusal ends the gateway with its cause.
         write_file_if_changed(directory.effective_policy_path, encode_toml(policy))
         _reassign_held_updates(directory, policy.worker_count)
+        _delete_unused_spools(directory, policy.worker_count)
         workers = [
             Service("lomara.gateway.worker", directory.path, index)
             for index in range(policy.worker_count)
@@ -89,3 +91,10 @@ def _reassign_held_updates(directory: GatewayDirectory, worker_count: int) -> No
         sync_directory(kept[0])
         sync_directory(removed)
         removed.rmdir()
+
+
+def _delete_unused_spools(directory: GatewayDirectory, worker_count: int) -> None:
+    """No box can resume an upload at a worker that a smaller worker_count has removed."""
+    kept = [directory.get_spool_directory(index) for index in range(worker_count)]
+    for removed in set(kept[0].parent.glob("*")) - set(kept):
+        delete_directory(removed)

@@ -86,6 +86,7 @@ class GatewayWorker(IngestWorker[GatewayContext, GatewaySumWriter]):
         )
         sums = GatewaySumWriter(context, self._held, self._egress_log)
         super().__init__(context, info, listen, spool, sums)
+        self._uploads.saves_complete_uploads = False
 
     async def start(self, stack: AsyncExitStack) -> None:
         context = self._context
