@@ -73,7 +73,8 @@ async def assert_update_is_published(client, host):
     await wait_until(lambda: host.answers or set(host.outcomes) - {"uploaded"}, timeout=120)
     assert host.answers[:1] == [Receipt(host.grants[0].lease)]
     await wait_until(lambda: client.get_task("task").latest.number == 1, timeout=120)
-    np.testing.assert_array_equal(client.pull_model("task", 1).to_numpy()["weight"], WEIGHT)
+    published = client.pull_model("task", 1).to_numpy()["weight"]
+    np.testing.assert_allclose(published, WEIGHT, rtol=3e-7)  # A mean of three has a rounding.
 
 
 @pytest.mark.parametrize("fault", ["kill", "stop", "power_loss", "gateway"])
