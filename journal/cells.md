@@ -59,7 +59,19 @@ box's class would be exact, but a vertex of that program puts a task wholly in o
 | `unreliable-declarations`, which misses on one cell too | 0.402 | 0.308 | 0.374 | 0.289 |
 
 These are single runs. Of 20 small built-in workloads, none that keeps the share on one cell misses it on four. The median publish lag rose from 0.5 to 1.0 s, at 0.25 s for a frame.
-A cell cannot give a task time that it lacks in another, which probably explains the last row. Repairing that would need the lags at the root.
+
+**Lag feedback.** That table is from before it. Of 13 generated workloads, two missed the share only on four cells. In one, the fitting gave a task 96% of its supply
+in one cell, which delivered 75% of that, while another cell had room: it knows only each cell's total. So a job's supply in a cell now counts less as its
+lag there exceeds its least lag. The lag is already an integral of the shortfall, so a proportional rule suffices.
+
+| Worst share of generated workload | 1 cell | 4 cells, no feedback | 1/e for 60 s of lag | For 30 s (chosen) |
+| --- | --- | --- | --- | --- |
+| 103 | 0.831 | 0.710 | 0.788 | 0.798 |
+| 104 | 0.939 | 0.892 | 0.889 | 0.916 |
+| 106 | 0.950 | 0.899 | 0.927 | 0.934 |
+| 111 | 0.963 | 0.905 | 0.943 | 0.946 |
+
+The constant was chosen on these four. It did not help `unreliable-declarations`, against my guess.
 
 A cell samples about 1,000 boxes for each dataset, so a rare dataset is complete. A new root leader has no solution, and its first estimate ignores the datasets,
 so it corrects that by the totals in the quotas. The remainder of a small `max_leases` rotates by round, and goes first to the cells that have unused boxes:

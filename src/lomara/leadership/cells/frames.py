@@ -19,6 +19,7 @@ class JobSupply(Record):
     slot_count: float  # If no other job ran, and it had no max_leases.
     eligible_count: int
     offering_count: float  # It includes the boxes that are too slow.
+    lag_seconds: float  # Behind its part of the entitlement.
 
 
 class JobReport(Record):

@@ -15,6 +15,8 @@ from lomara.scheduling.division import ClusterPlanner, apportion_count, divide_e
 DIVISION_INTERVAL_SECONDS = 1.0
 # A cell gets a new quota if its entitlement would change by more than this fraction.
 SLOT_TOLERANCE = 0.005
+# A job's supply in a cell counts 1/e as much for this much more lag than its least in any cell.
+LAG_SCALE_SECONDS = 30.0
 # The cells that get the remainder of a max_leases change by this fraction of all in each round.
 _ROTATION_STEP = (math.sqrt(5) - 1) / 2
 
@@ -83,7 +85,7 @@ class QuotaPlanner:
         ]
         slot_counts = divide_entitlements(
             np.array(entitlements),
-            np.array([[x.slot_count for x in row] for row in supplies.values()]),
+            np.array([_discount_supplies(row) for row in supplies.values()]),
             np.array(usable_slot_counts),
         )
         self._divided = {}
@@ -133,6 +135,19 @@ class QuotaPlanner:
                 Quota(slot_count, 0.0, fraction, quota.can_publish, limit, total_slot_count)
             )
         return quotas
+
+
+def _discount_supplies(supplies: list[JobSupply]) -> list[float]:
+    """Shift a job's entitlement away from the cells in which it lags more than in others.
+
+    The fitting knows only each cell's total, so it can give a job more than a cell can deliver.
+    """
+    lags = [max(supply.lag_seconds, 0.0) for supply in supplies]
+    min_lag = min((lag for lag, x in zip(lags, supplies, strict=True) if x.slot_count), default=0.0)
+    return [
+        supply.slot_count * math.exp(min(min_lag - lag, 0.0) / LAG_SCALE_SECONDS)
+        for supply, lag in zip(supplies, lags, strict=True)
+    ]
 
 
 def _differs(quota: Quota, previous: Quota | None) -> bool:

@@ -146,7 +146,7 @@ def _measure_supply(scheduler: Scheduler, job: JobState) -> JobSupply:
         duty = min(1.0, supply.lease_seconds / spec.round_seconds)
         slot_count = supply.box_count * duty * supply.slots_per_lease
     offering_count = float(scheduler.fleet.offering_counts[job.index])
-    return JobSupply(slot_count, supply.box_count, offering_count)
+    return JobSupply(slot_count, supply.box_count, offering_count, job.lag_seconds)
 
 
 def _count_round(state: ClusterState, job: Job) -> RoundCount:
