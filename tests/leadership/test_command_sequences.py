@@ -9,7 +9,7 @@ from typing import get_args
 import msgspec
 import pytest
 from deterministic.invariants import validate_state
-from leadership.command_sequences import NODES, PATCHED_VALUES, CommandSequence
+from leadership.command_sequences import CELL_COMMAND_TYPES, NODES, PATCHED_VALUES, CommandSequence
 
 from lomara.core import commands
 from lomara.core.state import ClusterState
@@ -124,6 +124,7 @@ def test_sequences_have_every_task_key_and_every_command():
     assert PATCHED_VALUES.keys() == set(TaskSpec.__struct_fields__)
     # tests/deterministic has the disks whose inventories cause ReconcileCopies.
     missing_types = set(get_args(commands.Command)) - {commands.ReconcileCopies}
+    missing_types -= CELL_COMMAND_TYPES  # tests/cells has sequences of several logs.
     for seed in range(40):
         if missing_types:
             sequence = CheckedSequence(seed)

@@ -152,7 +152,7 @@ def create_results(
         if box is None or not (scalars and sample_count):
             continue
         weight = min(sample_count, spec.max_sample_count or sample_count)
-        results[box.name] = BoxResult(weight, scalars, panel.revision, pool, box.site)
+        results[box.name] = BoxResult(float(weight), scalars, panel.revision, pool, box.site)
         is_finite = not any(is_non_finite(scalars, name) for name in state.jobs[task.job].scalars)
         if is_published and box.name not in version.results and not is_finite:
             record_error(task, box, "evaluate.not_finite", state.time)
