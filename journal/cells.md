@@ -71,7 +71,8 @@ lag there exceeds its least lag. The lag is already an integral of the shortfall
 | 106 | 0.950 | 0.899 | 0.927 | 0.934 |
 | 111 | 0.963 | 0.905 | 0.943 | 0.946 |
 
-The constant was chosen on these four. It did not help `unreliable-declarations`, against my guess.
+The constant was chosen on these four. On six others it changed the worst share by -0.003 to +0.016, except for workload 109, which fell from 0.922
+to 0.886 (0.918 on one cell). All have a few hundred boxes, far fewer than cells are for. It did not help `unreliable-declarations`, against my guess.
 
 A cell samples about 1,000 boxes for each dataset, so a rare dataset is complete. A new root leader has no solution, and its first estimate ignores the datasets,
 so it corrects that by the totals in the quotas. The remainder of a small `max_leases` rotates by round, and goes first to the cells that have unused boxes:
