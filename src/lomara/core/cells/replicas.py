@@ -18,6 +18,7 @@ from lomara.core.jobs.demand import get_latest_version, refresh_demand
 from lomara.core.jobs.patches import drop_patches
 from lomara.core.jobs.quantization import refresh_quantization
 from lomara.core.leases.lifecycle import get_job_leases, revoke_lease
+from lomara.core.leases.queued import revoke_unstartable_leases
 from lomara.core.rounds.publication import end_sealed_round
 from lomara.core.rounds.reopening import rebuild_round, revoke_lost_leases
 from lomara.core.rounds.sealing import (
@@ -153,6 +154,7 @@ def _follow_definition(
     _copy_times(job, definition, time_offset)
     revoke_unusable_leases(context, job)
     refresh_demand(context, job, changed=True)
+    revoke_unstartable_leases(context, job)
     if tasks[0].status == "cancelled" and not was_cancelled:
         stop_cancelled_leases(context, job)
     advance_round(context, job)
