@@ -39,7 +39,7 @@ def set_site_cell(call: Call) -> Change:
     cell = call.decode_body(SiteCellRequest).cell
     if cell is None:
         cell, commands = _choose_cell(state, site), assign_new_site(state, site)
-        return Change(commands, site, f"{cell=}", SiteCell(site, cell), is_audited=False)
+        return Change(commands, site, f"{cell=}", SiteCell(site, cell))
     if call.identity.role != "operator":
         raise LomaraError("forbidden", "only an operator may choose a site's cell")
     owner = state.get_site_cell(site)
