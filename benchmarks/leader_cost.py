@@ -47,10 +47,8 @@ COORDINATORS = ("node0", "node1", "node2")
 DIRECT_CENTRE = (14, 6)
 GATEWAY_CENTRE = (5, 3)
 SIZE_SCALE = 0.002
-# Real seconds after the first submission.
-RECONNECTION_TIME = 60.0
-FAILOVER_TIME = 110.0
-END_TIME = 145.0
+# Of the reconnection, the failover and the end, in real seconds after the first submission.
+PHASE_TIMES = (60.0, 110.0, 145.0)
 # The slots count as full from this fraction. After a failover, the reference is the fraction just
 # before it less RECOVERY_MARGIN, because a short outage frees only a few percent.
 FULL_FRACTION = 0.95
@@ -76,6 +74,7 @@ class Benchmark:
         self._injector = FaultInjector(cluster)
         self._workload = workload
         self._options = options
+        _, self._failover_time, self._end_time = options.phase_times
         self._cores = sorted(os.sched_getaffinity(0))
         catalog = ModelCatalog(workload)
         self._submissions = [
@@ -122,7 +121,7 @@ class Benchmark:
         for cell in cells:
             cell.start_time = self._start_time
         await run_with_background(
-            self._sleep_until(END_TIME),
+            self._sleep_until(self._end_time),
             self._record_samples(),
             self._fail_leader(),
             self._read_versions(),
@@ -186,9 +185,9 @@ class Benchmark:
                     await call_in_thread(client.get_version, task.name)
 
     async def _fail_leader(self):
-        await self._sleep_until(FAILOVER_TIME - 1)
+        await self._sleep_until(self._failover_time - 1)
         leader = (await self._find_leaders())[self._options.failed_cell].leader
-        await self._sleep_until(FAILOVER_TIME)
+        await self._sleep_until(self._failover_time)
         await self._injector.start_fault(self._options.fault, [leader])
         self._pin_processes(await self._find_leaders(failed_node=leader))
 
@@ -256,16 +255,17 @@ def describe_fill(samples, full_fraction):
     )
 
 
-def print_report(samples, is_verbose):
+def print_report(samples, phase_times, is_verbose):
+    reconnection_time, failover_time, end_time = phase_times
     if is_verbose:
-        for start_time in range(0, int(END_TIME), 2):
+        for start_time in range(0, int(end_time), 2):
             if interval := select_samples(samples, start_time, start_time + 2 + SAMPLE_SECONDS)[1:]:
                 load = describe_load(interval) if len(interval) > 1 else ""
                 print(f"{interval[-1].time:5.0f} s: {interval[-1].used_fraction:.1%}, {load}")
-    reconnection = select_samples(samples, RECONNECTION_TIME, FAILOVER_TIME)
-    failover = select_samples(samples, FAILOVER_TIME, END_TIME)
+    reconnection = select_samples(samples, reconnection_time, failover_time)
+    failover = select_samples(samples, failover_time, end_time)
     for label, phase, full_fraction in (
-        ("fill", select_samples(samples, 0, RECONNECTION_TIME - 1), FULL_FRACTION),
+        ("fill", select_samples(samples, 0, reconnection_time - 1), FULL_FRACTION),
         ("reconnection", reconnection, FULL_FRACTION),
         ("failover", failover, reconnection[-1].used_fraction - RECOVERY_MARGIN),
     ):
@@ -304,6 +304,13 @@ def main():
         default="kill",
         help="A pause is as silent as a partition.",
     )
+    parser.add_argument(
+        "--phase-times",
+        type=float,
+        nargs=3,
+        default=PHASE_TIMES,
+        metavar=("RECONNECTION", "FAILOVER", "END"),
+    )
     parser.add_argument("--directory", type=Path, help="Keep the nodes' logs here.")
     parser.add_argument("--verbose", action="store_true", help="Print the load every 2 s.")
     arguments = parser.parse_args()
@@ -312,7 +319,7 @@ def main():
     tune_process()
     scale = Scale(arguments.fleet_scale, SIZE_SCALE, arguments.time_scale)
     workload = create_headroom_workload(scale, arguments.tasks, arguments.sites)
-    reconnection_time = RECONNECTION_TIME * scale.time_scale
+    reconnection_time = arguments.phase_times[0] * scale.time_scale
     events = [replace(item, at_seconds=reconnection_time) for item in workload.events]
     workload = replace(workload, events=tuple(events))
     with tempfile.TemporaryDirectory(prefix="lomara-leader-") as directory:
@@ -323,7 +330,7 @@ def main():
             benchmark = Benchmark(cluster, workload, arguments)
             cluster.wait_until_ready()
             uvloop.run(benchmark.run())
-    print_report(benchmark.samples, arguments.verbose)
+    print_report(benchmark.samples, arguments.phase_times, arguments.verbose)
 
 
 if __name__ == "__main__":
