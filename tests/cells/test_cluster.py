@@ -1,5 +1,6 @@
 """A real cluster of two cells, as its users see it."""
 
+import json
 import re
 import shutil
 
@@ -87,6 +88,19 @@ def test_counts_of_a_task_cover_every_cell(client):
     assert [x.update_count for x in north.list_tasks() if x.spec.name == "counted"] == [6]
     assert read_metric(client, 'lomara_task_updates_total{task="counted",tenant="tenant"}') == 9
     assert read_metric(client, "lomara_online_boxes") == 3
+
+
+def test_site_of_another_cell_lists_no_key_that_an_earlier_sdk_refuses(client):
+    def get_spec(site):
+        path = f"/v1/sites/{site}/tasks"
+        rows = json.loads(client.session.send("GET", path, lambda reply: reply.read()))["tasks"]
+        return next(row["spec"] for row in rows if row["spec"]["name"] == "listed")
+
+    submit_task(client, "listed")
+    wait_for_versions(client, "listed", 1)
+
+    assert "frozen_tensors" not in get_spec("north")
+    assert get_spec("north") == get_spec("south")
 
 
 def test_pending_list_has_the_updates_of_every_cell(client):

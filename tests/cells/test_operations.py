@@ -67,10 +67,13 @@ def test_site_with_a_gateway_moves_to_an_added_cell(tmp_path):
         assert "has no boxes" in run_command("cell", "move", "nort", 1, *profile).stderr
         assert run_command("cell", "move", "north", 1, *profile).stdout == "north is in cell 1.\n"
         assert client.admin.get_site_cell("north").cell == 1
+        client.admin.set_task_weight("earlier", 2)
         wait_for_versions(client, "earlier", 3)
 
         client.cancel_task("earlier")
         assert_versions_are_exact(client, "earlier")
+        (record,) = client.get_site("north").list_tasks()  # Both cells have leased the spec.
+        assert record.update_count == client.get_task("earlier").site_update_counts["north"]
         assert {site.name: site.cell for site in client.list_sites()} == {"north": 1, "south": 0}
         assert gateway.get_status().box_count == 2
         assert {"a", "b"} in gateway.list_sent_sums()

@@ -3,7 +3,6 @@
 import time
 from typing import Any
 
-import msgspec
 from msgspec.structs import replace
 
 from lomara.coordinator.api.calls import Action, Call, Change, Query
@@ -17,6 +16,7 @@ from lomara.core.tasks.records import get_records, is_current_record
 from lomara.protocol import site_api
 from lomara.protocol.eligibility import get_withdrawal_key
 from lomara.protocol.errors import LomaraError
+from lomara.protocol.merge_patches import is_same_spec
 from lomara.protocol.site_api import SiteRules
 from lomara.protocol.spec_encoding import convert_to_table
 from lomara.protocol.tasks import TaskSpec
@@ -160,12 +160,18 @@ def list_site_tasks(call: Call) -> site_api.SiteTaskList:
                 _add_use(item, added)
             else:
                 items.append(added)
+    task_indexes = {key: index for index, key in enumerate(dict.fromkeys(x.id for x in items))}
+    items.sort(key=lambda x: (not x.lease_count, task_indexes[x.id], x.status != "replaced"))
+    for item in items:
+        item.spec = dict.fromkeys(_NULLABLE_SPEC_KEYS) | convert_to_table(item.spec)
     return site_api.SiteTaskList(items)
 
 
 def _is_same_record(first: site_api.SiteTask, second: site_api.SiteTask) -> bool:
-    is_same_spec = msgspec.to_builtins(first.spec) == msgspec.to_builtins(second.spec)
-    return is_same_spec and (first.id, first.status) == (second.id, second.status)
+    """A record has the weight of its last lease, which may differ between the cells."""
+    is_same_status = (first.id, first.status) == (second.id, second.status)
+    spec = replace(first.spec, weight=second.spec.weight)
+    return is_same_status and is_same_spec(spec, second.spec)
 
 
 def _add_use(item: site_api.SiteTask, added: site_api.SiteTask) -> None:
@@ -222,7 +228,7 @@ def _describe_task(
     return site_api.SiteTask(
         id=task_id,
         status=status,
-        spec=dict.fromkeys(_NULLABLE_SPEC_KEYS) | convert_to_table(spec),
+        spec=spec,
         is_withdrawn=get_withdrawal_key(spec.tenant, spec.name) in rules.withdrawals,
         needs_approval=status in ("running", "paused") and not is_approved,
         lease_count=use.lease_count,
