@@ -40,13 +40,21 @@ def test_workload_keeps_every_promise(name):
     assert not report.is_broken
 
 
-def test_long_leases_arriving_without_room_keep_most_of_the_share():
+@pytest.fixture(scope="module")
+def long_lease_reports():
     """About half of the seeds miss 0.90, and any change of an estimate changes which."""
     workload = edit_workload(load_test_workload("large-task-arrives"), 800, max_suspended_leases=0)
-    shares = []
-    for seed in range(1, 9):
-        report = create_report(Simulator(replace(workload, seed=seed)).run(), include_bound=False)
+    workloads = (replace(workload, seed=seed) for seed in range(1, 9))
+    return [create_report(Simulator(item).run(), include_bound=False) for item in workloads]
+
+
+def test_long_leases_arriving_without_room_keep_most_of_the_share(long_lease_reports):
+    for report in long_lease_reports:
         broken = {name for name, result in report.promises.items() if result.verdict == "broken"}
         assert broken <= {"share"}
-        shares.append(report.worst_share)
-    assert statistics.mean(shares) >= 0.885
+    assert statistics.mean(report.worst_share for report in long_lease_reports) >= 0.885
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K4")
+def test_long_leases_arriving_without_room_keep_the_share(long_lease_reports):
+    assert min(report.worst_share for report in long_lease_reports) >= 0.9
