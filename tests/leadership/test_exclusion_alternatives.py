@@ -87,6 +87,27 @@ def test_one_sum_that_is_stored_in_time_makes_idle_nodes_alternatives_again(node
     assert report_overdue_sums(leader, healths, "a").overdue_sum_sizes == expected
 
 
+@pytest.mark.parametrize("has_failed_over", [False, True])
+def test_node_is_no_alternative_while_it_has_a_session_but_no_link(has_failed_over):
+    healths = report_health(leader := Leader())
+    leader.collect_orders(Directory, 1)
+    if has_failed_over:
+        leader.fail_over()
+        leader.connect("a")
+    else:
+        for node in "bc":
+            del leader.sessions[node]
+            leader.controller.disconnect(leader.controller.state.workers[f"{node}/0"].info)
+    healths["a"] = WorkerHealth(failure="it reaches no other node")
+
+    directories = leader.collect_orders(Directory, 1)
+    assert directories
+    assert not any(directory.has_alternative_node for directory in directories)
+
+    leader.connect("b")
+    assert leader.collect_orders(Directory, 0.25)[-1].has_alternative_node
+
+
 @pytest.mark.parametrize(("min_sum_size", "expected"), [(1, ["gateway"]), (2, [])])
 def test_only_gateway_with_a_stalled_disk_is_excluded_unless_required(min_sum_size, expected):
     monitor = create_monitor({"gateway": WorkerHealth(failure="stalled")}, "north", min_sum_size)

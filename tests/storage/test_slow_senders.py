@@ -177,6 +177,19 @@ async def test_overdue_sum_continues_unless_another_node_would_be_faster(
     await asyncio.wait([store])
 
 
+@pytest.mark.parametrize("has_alternative_node", [False, True])
+async def test_excluded_worker_keeps_its_updates_without_an_alternative(has_alternative_node):
+    directory = mock.Mock(workers=[], excluded_nodes=("node0",))
+    directory.has_alternative_node = has_alternative_node
+    context = mock.Mock(node="node0", directory=directory)
+    context.blobs.store = mock.AsyncMock(side_effect=LomaraError("unavailable", "too few nodes"))
+
+    with pytest.raises(LomaraError, match="too few nodes") as caught:
+        await ReplicatedSumStore(context).store_sum(DATA, [mock.Mock(job="a", lease="b")], [])
+
+    assert isinstance(caught.value, UnusableUpdatesError) == has_alternative_node
+
+
 class SlowSenders:
     """Sends copies of DATA to node0, which has memory for one, each as another node."""
 

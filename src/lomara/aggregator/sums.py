@@ -104,7 +104,8 @@ class ReplicatedSumStore:
         try:
             blob = await self._store_blob(total, key, ticket.train_seconds)
         except LomaraError as error:
-            if context.node in context.directory.excluded_nodes:
+            directory = context.directory
+            if context.node in directory.excluded_nodes and directory.has_alternative_node:
                 # Their boxes would wait here, while other workers could take their next updates.
                 raise UnusableUpdatesError([x.lease for x in updates], error.message) from error
             raise

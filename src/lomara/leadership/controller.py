@@ -403,9 +403,11 @@ class Controller:
         context.resliced_boxes.clear()
         directory = create_directory(self.state, self.sessions.get_peer_timeout_seconds())
         directory.excluded_nodes = self.health.list_excluded_aggregators()
-        if directory.excluded_nodes and (nodes := self.health.list_alternative_nodes()):
-            directory.has_alternative_node = True
-            directory.overdue_sum_sizes = self.health.list_overdue_sizes(nodes)
+        if directory.excluded_nodes:
+            linked = self.inventories.group_linked_workers(self.sessions.get_responsive_workers())
+            if nodes := self.health.list_alternative_nodes(linked):
+                directory.has_alternative_node = True
+                directory.overdue_sum_sizes = self.health.list_overdue_sizes(nodes)
         recipients = self._new_links if directory == self._directory else self.state.workers
         for worker_name in recipients:
             context.orders[worker_name].insert(0, directory)

@@ -1,6 +1,7 @@
 """Taking work away from nodes that send heartbeats, but report that they are slow or failing."""
 
 from collections import defaultdict
+from collections.abc import Collection
 
 from lomara.core.state import ClusterState, Worker
 from lomara.leadership.round_trips import RoundTripMonitor
@@ -89,9 +90,13 @@ class HealthMonitor:
         workers = self._state.list_node_workers() if self.excluded_nodes else ()
         return tuple(sorted(self.excluded_nodes.keys() & {worker.node for worker in workers}))
 
-    def list_alternative_nodes(self) -> set[str]:
-        """Return the aggregators that can take the updates of the excluded ones."""
+    def list_alternative_nodes(self, linked_nodes: Collection[str]) -> set[str]:
+        """Return the aggregators that can take the updates of the excluded ones.
+
+        A stopped node keeps its session for seconds, and may be why another cannot store a sum.
+        """
         nodes = {worker.node for worker in self._state.list_node_workers() if worker.spool_bytes}
+        nodes.intersection_update(linked_nodes)
         return nodes.difference(self.excluded_nodes, self._state.draining_nodes)
 
     def list_overdue_sizes(self, nodes: set[str]) -> tuple[int, ...]:
