@@ -20,10 +20,9 @@ pytestmark = pytest.mark.slow
 TASKS = ("first", "second")
 SITES = ("north", "south")  # Each has one box, and the first a gateway.
 LAST_VERSION = 9
-SIZES = {"trunk": 400_000, "head": 20_000, "bias": 1000, "frozen": 100_000}
+SIZES = {"trunk": 400_000, "head": 20_000, "bias": 10, "frozen": 100_000}
 MODEL = {name: np.ones(size, np.float32) for name, size in SIZES.items()}
 # At 16 bits, an update's error is under 2 ** -13 of its largest power of two, which is at most 4.
-# A tensor of only a few values can get a coarser step.
 UPDATE_TOLERANCE = LAST_VERSION * 4 * 2**-13
 
 

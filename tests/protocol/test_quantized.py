@@ -273,3 +273,16 @@ def test_default_rate_follows_the_round_size(update_count, expected_rate):
 
 def test_round_with_a_dominant_update_counts_as_small():
     assert count_effective_updates([1e6] + [1.0] * 99) == pytest.approx(8, rel=0.01)
+
+
+@pytest.mark.parametrize("length", [1, 3, 10])
+def test_tensor_of_a_few_values_gets_the_precision_of_a_high_rate(length):
+    generator = np.random.default_rng(length)
+    model = {"bias": np.zeros(length, np.float32), "weight": np.zeros(20_000, np.float32)}
+    for _ in range(10):
+        trained = {name: generator.standard_normal(x.size, np.float32) for name, x in model.items()}
+        quantizer = create_update_quantizer(serialize_tensors(model), trained)
+
+        delta = decode_stream(quantizer.encode(16, generator=generator), model)["bias"]
+
+        assert np.abs(delta - trained["bias"]).max() < 2**-12 * np.abs(trained["bias"]).max()

@@ -74,6 +74,9 @@ def _create_bin_tables() -> _BinTables:
     magnitudes = fractions * 2.0 ** (octaves - octaves[-1])[:, None]
     lower, odds = np.divmod(magnitudes[:, :, None] / _STEPS, 1.0)
     variances = (odds * (1 - odds)).mean(axis=1) * _STEPS**2
+    # Such a fine step can divide all of a bin's points, which would then show no variance.
+    bin_widths = 2.0 ** (octaves - octaves[-1])[:, None] / _BINS_PER_OCTAVE
+    variances = np.where(bin_widths > 2 * _STEPS, _STEPS**2 / 6, variances)
     class_odds = np.zeros((_BIN_COUNT, _STEPS.size, _CLASS_COUNT + 1))
     bins, _, steps = np.indices(lower.shape)
     for levels, level_odds in ((lower, 1 - odds), (lower + 1, odds)):
