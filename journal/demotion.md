@@ -81,6 +81,13 @@ after a kill. That run had 3,545 receipts, and each update counted exactly once.
 Those logs were short. Reading a full 64 MB segment of an idle cluster's 189,000 entries added 4.1 s, and adds 1.6 s since only the last hard state is parsed.
 Rewriting it for a copy takes 3.5 s. The `repair` scenario of the independent check had 3,237 receipts and 1,020 versions through four demotions and eight restarts, and no violation.
 
+## Updates lost to a survivor's restart
+
+A test with real agents lost five complete updates when one of the two survivors was killed. The other could store no sum, and reported that it
+was failing. The new leader excluded it, because the killed node still had its session, and an excluded worker abandoned each sum that failed. Its peer
+returned a second later. A worker now abandons a sum only if another node has a link to the leader. With that, 3 kills of two nodes and 8 restarts
+beside a demoted one lost none of 667 updates.
+
 ## Costs
 
 - A partitioned node's running member used to form a quorum with either survivor as soon as its link healed. Once demoted, it must first rejoin, which

@@ -92,6 +92,12 @@ Encoding again gains nothing over forwarding, which is lossless and lets a check
 at its own stride and scale. So with `min_sum_size`, boxes send 4 bits without strides and the gateway rounds once. That is also the most accurate, but costs the boxes 16 times the bytes, so other sites do not use it.
 The rounding's seed comes from the members' digests, so a repeated transfer has the same noise. Rounding a private task's sum would void its sensitivity, so that sum stays dense.
 
+## Small tensors
+
+The rate allocation estimated a bin's variance from 8 evenly spaced points, all of which a step of 1/64 divides. A tensor of a few values therefore seemed
+exact at that step, and had errors of up to 0.01 at 16 bits, where a large one had 0.0005. A step under half of a bin now counts with `step ** 2 / 6`,
+and tensors of 1 to 10 values have at most 0.0002.
+
 ## Decoding speed
 
 The target was half of `native`'s time for 50M parameters. `native` takes 26 to 44 ms on the worker's real path, not the 62 ms that the target assumed, so that is about 15 ms.
