@@ -64,15 +64,20 @@ These are single runs. Of 20 small built-in workloads, none that keeps the share
 in one cell, which delivered 75% of that, while another cell had room: it knows only each cell's total. So a job's supply in a cell now counts less as its
 lag there exceeds its least lag. The lag is already an integral of the shortfall, so a proportional rule suffices.
 
-| Worst share of generated workload | 1 cell | 4 cells, no feedback | 1/e for 60 s of lag | For 30 s (chosen) |
-| --- | --- | --- | --- | --- |
-| 103 | 0.831 | 0.710 | 0.788 | 0.798 |
-| 104 | 0.939 | 0.892 | 0.889 | 0.916 |
-| 106 | 0.950 | 0.899 | 0.927 | 0.934 |
-| 111 | 0.963 | 0.905 | 0.943 | 0.946 |
+| Worst share of generated workload | 1 cell | 4 cells, no feedback | 1/e for 60 s of lag | For 30 s | For 30 s, lag capped at 60 s (chosen) |
+| --- | --- | --- | --- | --- | --- |
+| 103 | 0.831 | 0.710 | 0.788 | 0.798 | 0.831 |
+| 104 | 0.939 | 0.892 | 0.889 | 0.916 | 0.920 |
+| 106 | 0.950 | 0.899 | 0.927 | 0.934 | 0.934 |
+| 111 | 0.963 | 0.905 | 0.943 | 0.946 | 0.946 |
+| 109 | 0.918 | 0.922 | | 0.886 | 0.913 |
 
-The constant was chosen on these four. On six others it changed the worst share by -0.003 to +0.016, except for workload 109, which fell from 0.922
-to 0.886 (0.918 on one cell). All have a few hundred boxes, far fewer than cells are for. It did not help `unreliable-declarations`, against my guess.
+The constant was chosen on the first four. On seven other workloads it changed the worst share by -0.003 to +0.016, and it did not help `unreliable-declarations`,
+against my guess. Workload 109 and a seeded run that stalled showed the need for the cap: lag is measured in seconds of the entitlement, so a part near 0 had an
+unbounded lag, which kept it at 0.
+
+`national` at 15,000 boxes has a worst share of 0.952 on 8 cells and 0.950 on one, and a useful share of 0.906 and 0.893 (before the feedback). Its simulation takes
+four times the CPU, because every cell plans all 200 jobs. At 75,000 boxes, the 200 entitlements from the cells' samples were 0.975 to 1.016 times those of one cell.
 
 A cell samples about 1,000 boxes for each dataset, so a rare dataset is complete. A new root leader has no solution, and its first estimate ignores the datasets,
 so it corrects that by the totals in the quotas. The remainder of a small `max_leases` rotates by round, and goes first to the cells that have unused boxes:

@@ -6,6 +6,8 @@ from msgspec.structs import replace
 from support.scheduling import create_boxes, create_task, create_workload
 
 from lomara.core.commands import UpdateTask
+from lomara.leadership.cells.frames import JobSupply
+from lomara.leadership.cells.quotas import discount_supplies
 from lomara.protocol.box import Capacity
 from lomara.scheduling.division import (
     SAMPLE_SIZE_PER_DATASET,
@@ -25,6 +27,14 @@ def test_task_of_one_cell_displaces_the_common_task_to_the_others():
     slot_counts = divide_entitlements(np.array([80.0, 120.0]), supplies, np.array([100.0, 100.0]))
 
     assert slot_counts == pytest.approx(np.array([[80, 0], [20, 100]]), abs=1)
+
+
+def test_cell_in_which_a_job_lags_keeps_a_part_of_its_entitlement():
+    supplies = [JobSupply(10.0, 20, 20.0, lag_seconds) for lag_seconds in (5.0, 35.0, 1e7)]
+
+    least_lag, more_lag, unbounded_lag = discount_supplies(supplies)
+
+    assert least_lag == 10 > more_lag > unbounded_lag > 1
 
 
 def test_every_cell_gets_its_part_of_a_small_limit_over_time():

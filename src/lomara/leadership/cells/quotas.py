@@ -9,6 +9,7 @@ from lomara.core.cells.state import Quota
 from lomara.core.state import ClusterState, Job
 from lomara.leadership.cells.frames import JobReport, JobSupply
 from lomara.protocol.cells import ROOT_CELL
+from lomara.scheduling import policy
 from lomara.scheduling.division import ClusterPlanner, apportion_count, divide_entitlements
 
 # Cluster seconds between two divisions of the entitlements.
@@ -85,7 +86,7 @@ class QuotaPlanner:
         ]
         slot_counts = divide_entitlements(
             np.array(entitlements),
-            np.array([_discount_supplies(row) for row in supplies.values()]),
+            np.array([discount_supplies(row) for row in supplies.values()]),
             np.array(usable_slot_counts),
         )
         self._divided = {}
@@ -137,12 +138,13 @@ class QuotaPlanner:
         return quotas
 
 
-def _discount_supplies(supplies: list[JobSupply]) -> list[float]:
+def discount_supplies(supplies: list[JobSupply]) -> list[float]:
     """Shift a job's entitlement away from the cells in which it lags more than in others.
 
     The fitting knows only each cell's total, so it can give a job more than a cell can deliver.
     """
-    lags = [max(supply.lag_seconds, 0.0) for supply in supplies]
+    # A tiny entitlement has an unbounded lag, which would then keep it at 0.
+    lags = [min(max(supply.lag_seconds, 0.0), policy.MAX_LAG_SECONDS) for supply in supplies]
     min_lag = min((lag for lag, x in zip(lags, supplies, strict=True) if x.slot_count), default=0.0)
     return [
         supply.slot_count * math.exp(min(min_lag - lag, 0.0) / LAG_SCALE_SECONDS)
