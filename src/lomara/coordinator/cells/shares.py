@@ -25,7 +25,9 @@ def merge_shares(cells: list[CellShare]) -> ShareStatus:
     resource_index = RESOURCE_NAMES.index(main.share.dominant_resource)
     held_amount = sum(x.share.dominant_share * x.capacity[resource_index] for x in cells)
     reason = main.share.reason
-    if reason and len(eligible_shares) > 1:
+    # Without an eligible box, the reason counts all of its cell's online boxes.
+    counted_cells = eligible_shares if main.share.eligible_box_count else _list_online_cells(cells)
+    if reason and len(counted_cells) > 1:
         reason = f"in cell {main.cell}, {reason}"
     return ShareStatus(
         running_slot_count=sum(share.running_slot_count for share in shares),
@@ -43,6 +45,10 @@ def merge_shares(cells: list[CellShare]) -> ShareStatus:
         unavailable_box_counts=sum((Counter(x.unavailable_box_counts) for x in shares), Counter()),
         unavailable_boxes=_add_causes([share.unavailable_boxes for share in shares]),
     )
+
+
+def _list_online_cells(cells: list[CellShare]) -> list[CellShare]:
+    return [item for item in cells if any(item.capacity)]
 
 
 def _count_unavailable(share: ShareStatus) -> int:

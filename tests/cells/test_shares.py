@@ -1,0 +1,28 @@
+"""A task's share of the whole fleet, from its share in each cell."""
+
+import pytest
+
+from lomara.coordinator.cells.shares import CellShare, merge_shares
+from lomara.protocol.api import ShareStatus
+
+
+def create_cell_share(cell, slot_count, eligible_box_count):
+    share = ShareStatus(0.0, 0.0, None, eligible_box_count, reason="REASON")
+    return CellShare(cell, share, [slot_count, 0.0, 0.0])
+
+
+@pytest.mark.parametrize(
+    ("slot_counts", "eligible_box_counts", "expected_reason"),
+    [
+        ((4, 4), (1, 2), "in cell 1, REASON"),
+        ((4, 4), (0, 0), "in cell 0, REASON"),  # It counts the boxes that lack the task.
+        ((4, 4), (0, 2), "REASON"),
+        ((4, 0), (0, 0), "REASON"),
+    ],
+)
+def test_reason_names_its_cell_if_it_omits_boxes_of_another(
+    slot_counts, eligible_box_counts, expected_reason
+):
+    cells = list(map(create_cell_share, range(2), slot_counts, eligible_box_counts))
+
+    assert merge_shares(cells).reason == expected_reason
