@@ -86,7 +86,7 @@ Rewriting it for a copy takes 3.5 s. The `repair` scenario of the independent ch
 A test with real agents lost five complete updates when one of the two survivors was killed. The other could store no sum, and reported that it
 was failing. The new leader excluded it, because the killed node still had its session, and an excluded worker abandoned each sum that failed. Its peer
 returned a second later. A worker now abandons a sum only if another node has a link to the leader. With that, 3 kills of two nodes and 8 restarts
-beside a demoted one lost none of 667 updates.
+beside a demoted one lost none of 667 updates; the same run without it lost 9 of 640. Each is one run.
 
 ## Costs
 
