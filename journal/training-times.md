@@ -28,6 +28,23 @@ expired leases ranked last. A truthful task therefore keeps exactly its declared
 A box keeps only the times that its slowdown does not explain within 2%. The fleet keeps about 600,000, at least two on each
 box, and a snapshot at most 50,000.
 
+## Results
+
+On seeds that were not used for tuning. Each cell has the value before and after. The shares are medians over the workloads.
+
+| Workloads | Keep 0.90 | `worst_share` | `worst_useful_share` | `updates_per_hour` |
+| --- | --- | --- | --- | --- |
+| Generated, 9100-9139 | 40, 40 | 0.949, 0.949 | 0.865, 0.860 | 1,188, 1,189 |
+| Without suspension, 9100-9129 | 28, 28 | 0.942, 0.944 | 0.818, 0.842 | 1,189, 1,188 |
+| Extreme, 9200-9229 | 11, 10 | 0.855, 0.857 | 0.764, 0.729 | 353, 345 |
+| `all-synchronous`, 120-123 | 0, 0 | 0.776, 0.795 | 0.731, 0.758 | 1,917, 1,902 |
+| The others, if a tenant takes 4 times as long, 9100-9119 | 20, 19 | 0.938, 0.938 | 0.841, 0.874 | 758, 708 |
+| Likewise, a quarter as long | 20, 20 | 0.947, 0.948 | 0.884, 0.897 | 1,550, 1,556 |
+
+`updates_per_hour` includes the misdeclared tasks. The generated workloads start most tasks together on most boxes, so they
+hardly had the bug, and the gain is in the late arrivals of bug 7.380. Of seeds 6000 to 6099, 97 keep the share: 6042 fell from
+0.904 to 0.897.
+
 ## Hung trainers
 
 Separate estimates alone bounded a hung task's leases at 600 s, but it still held two thirds of a box that cannot suspend.

@@ -9,6 +9,6 @@
 Leases of 0.61, 1.11, 2.31 and 4.11 s give 0.812, 0.887, 0.924 and 0.967, each equal to that bound. More priority for a job at `max_leases` changed none of them.
 Two other misses at `max_leases` are [fixed](bug-K1-generated-workloads.md), and that of [synchronous tasks](bug-K2-synchronous-share.md) is open.
 
-Next: a grant that a box queues behind its running lease would remove the gap. It needs a change of the box protocol, and of the rule that a box holds one lease of a task.
+[Queued grants](../queued-grants.md) raise the test's share to 0.883. A box trains each version once, so with 3.3 leases in a round most leases must be followed on another box, and only the leader can tell that box that the lease has ended.
 
 The follow-up tester, a model, ran a task at `max_leases` on a real cluster with two failovers, and found [7.274](bug-7.274-suspended-at-max-leases.md).
