@@ -1,4 +1,4 @@
-"""The training that restarts and failures of nodes cost, in real time and with native updates.
+"""The training that restarts and failures of nodes cost, with native updates.
 
 Boxes do not drop out, so every lost lease is the fault's. Scenarios:
 
@@ -105,15 +105,17 @@ def count_lost_leases(events: list[history.Event]) -> dict[str, object]:
     }
 
 
-def measure_first_fault(events: list[history.Event]) -> dict[str, object]:
+def measure_first_fault(events: list[history.Event], time_scale: float) -> dict[str, object]:
+    """The pause is the longest in real seconds between two grants, in the 30 s after the fault."""
     fault_time = next((x.time for x in events if isinstance(x, history.FaultStart)), None)
     if fault_time is None:
         return {}
     grant_times = [x.time for x in events if isinstance(x, history.LeaseStart)]
-    pauses = [end - start for start, end in pairwise(grant_times) if 0 < end - fault_time < 30]
+    end_time = fault_time + 30 * time_scale
+    pauses = [end - start for start, end in pairwise(grant_times) if fault_time < end < end_time]
     versions = [x for x in events if isinstance(x, history.VersionPublished)]
     return {
-        "grant_pause_seconds": round(max(pauses), 2),
+        "grant_pause_seconds": round(max(pauses) / time_scale, 2),
         "publishing_task_count": len({x.task for x in versions if x.due_time > fault_time}),
     }
 
@@ -126,6 +128,7 @@ def main() -> None:
     parser.add_argument("--seconds", type=float, default=960.0)
     parser.add_argument("--fleet-scale", type=float, default=0.02)
     parser.add_argument("--size-scale", type=float, default=0.01)
+    parser.add_argument("--time-scale", type=float, default=1.0, help="Faults take real time.")
     parser.add_argument("--seed", type=int, default=1, help="Of the faults.")
     parser.add_argument("--unlabelled", action="store_true", help="The cluster knows no zones.")
     parser.add_argument("--directory", type=Path, help="Keeps the disks, logs and histories.")
@@ -145,12 +148,12 @@ def main() -> None:
         options = dataclasses.replace(options, zones=tuple(ZONES.values()))
     with tempfile.TemporaryDirectory() as directory:
         (path := Path(directory, "workload.toml")).write_text(tomli_w.dumps(table))
-        scale = Scale(arguments.fleet_scale, arguments.size_scale)
+        scale = Scale(arguments.fleet_scale, arguments.size_scale, arguments.time_scale)
         report, events = run_workload(path, scale, options)
     result = {
         "fault_count": sum(isinstance(x, history.FaultStart) for x in events),
         **count_lost_leases(events),
-        **measure_first_fault(events),
+        **measure_first_fault(events, arguments.time_scale),
         "worst_share": report.worst_share,
         "worst_useful_share": report.worst_useful_share,
         "lease_gap_seconds": report.lease_gap_seconds,
