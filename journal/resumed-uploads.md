@@ -25,6 +25,27 @@ A restarted agent lists its lease as running and sends nothing before the welcom
 It compares a digest of the policy's rules for that lease. It saves each worker's address before that worker gets a byte, because with
 `min_sum_size` only one gateway may get the last.
 
+## Results
+
+`benchmarks/node_faults.py`, on three cores of a machine with a load average of over 50. Each row is one run, and no change was measured alone.
+
+| Scenario | Code | Lost leases | Worst share; useful share | Other |
+| --- | --- | --- | --- | --- |
+| `flap`, 116 faults in 900 s | `9d0441e` | 187 of 3,633 | 0.733; unknown | Its drain was cut off |
+| `flap`, 86 faults in 780 s | New | 21 of 3,420 | 0.965; 0.958 | Recoveries took longer, so faults were 9 s apart |
+| `rolling` | New | 2 of 3,411 | 0.983; 0.983 | Both were granted over 150 s after the last restart |
+| `zone`, unlabelled | `9d0441e` | 15 of 4,445 | 0.156; 0.156 | 8 of 14 tasks published again; grants paused for 0.8 s |
+| `zone` | New | 4 of 4,544 | 0.960; 0.960 | 14 of 14; 1.1 s |
+| `zone` | New | 2 of 4,499 | 0.952; 0.943 | 14 of 14; 1.3 s |
+
+The release's `rolling` run failed on overloaded cores, and was not repeated. An earlier one with 480 boxes lost 3% of the leases in flight.
+
+13 of the 21 leases that `flap` still lost had a complete upload, most of them short ones without a checkpoint. In the one that was traced, two
+long uploads left the box no idle uplink with which to send it again.
+
+The cost for updates of 50 kB is not resolved. Six alternating runs of `lomara bench ingest` before and after the commit, at a load average of 60 to 124,
+gave 87 (82-95) and 90 (80-104) CPU-s for each GB, and 322 (294-354) and 262 (213-390) updates a second. They need a repetition on an idle machine.
+
 ## Mistakes
 
 - The first checkpoints of a slow upload were empty. A worker wakes for a body only once 256 KiB or more have arrived, so the bytes were
