@@ -57,9 +57,27 @@ only be busy. But a killed process closes its port, and a busy one does not. So 
 longer only if it accepts. A relay accepts every connection, so the probe also starts a TLS handshake. Writing snapshots in a forked
 child and standby links to followers were not built: followers already encode in rotation, and the links are a small part of the pause.
 
-With 40,000 boxes on three cores, grants had stopped for 3.5 and 3.9 s with 140 tasks, and 5.6 s with 1,000. Each now took 1.9 s.
-With 80,000 boxes the followers, which shared one core with etcd, were 7 s behind, and the pause was **8.8** s: a takeover
+With 80,000 boxes on three cores the followers, which shared one core with etcd, were 7 s behind, and the pause was **8.8** s: a takeover
 needs followers that keep up.
+
+## Result
+
+Three alternating runs on an otherwise idle machine of 32 cores, with the four cases side by side. `65103c3b` also has the cells, and
+other changes to leases.
+
+| | `d4a430c2` | `65103c3b` |
+| --- | --- | --- |
+| Pause after a kill at 120,000 boxes, s | 3.7, 3.1, 2.3 | 1.8, 1.6, 2.0 |
+| The same at 40,000 | 2.0, 1.7, 1.7 | 1.1, 1.3, 1.3 |
+| 140 submissions into 120,000 boxes, s | 23.3, 19.8, 18.1 | 4.3, 5.8, 4.8 |
+| 1,000 submissions into 12,000 boxes, s | Over 87 | 26.2, 32.5, 24.8 |
+| The same into 40,000 | Over 87 | 24.6, 34.1, 22.5 |
+| CPU per lease at 120,000 boxes, µs | 242, 192, 197 | 205, 208, 209 |
+| The same at 40,000 | 338, 287, 296 | 302, 304, 298 |
+| Fill to 95% at 120,000 boxes, s | Over 44, 38.6, 38.4 | 41.3, over 44, 44.0 |
+| The same at 40,000 | 13.5, 11.4, 10.4 | 15.5, 15.3, 14.7 |
+
+With 140 tasks a lease is no cheaper, and the first fill is 4 s slower at 40,000 boxes, about as long as the submissions that now precede it.
 
 ## The state's size
 
