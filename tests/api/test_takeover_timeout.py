@@ -73,8 +73,10 @@ async def test_follower_awaits_a_listening_leader_and_replaces_one_that_is_gone(
     followers = [driver for name, driver in api_cluster.drivers.items() if name != leader]
 
     async def report_exit_after_three_probes(*arguments):
+        # Both followers probe concurrently, so the answers are counted after the await.
+        is_port_open = await is_listening(*arguments)
         assert len(answers) >= 3 or not any(driver.is_leader for driver in followers)
-        answers.append(len(answers) < 3 and await is_listening(*arguments))
+        answers.append(len(answers) < 3 and is_port_open)
         return answers[-1]
 
     monkeypatch.setattr(leader_probe, "is_listening", report_exit_after_three_probes)
