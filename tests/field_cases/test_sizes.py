@@ -3,6 +3,7 @@
 import asyncio
 
 import aiohttp
+import msgspec
 import pytest
 from independent.api_client import ApiClient
 from independent.box_client import Box
@@ -10,6 +11,7 @@ from independent.record import Record
 from independent.scenario import CAPACITY, create_model, create_spec
 from support.waiting import wait_until
 
+from lomara.core.tasks.archives import MIN_ARCHIVE_RECORD_COUNT, RECENT_RECORD_COUNT
 from lomara.simulation.ingest.run import IngestOptions, run_ingest
 
 pytestmark = pytest.mark.slow
@@ -24,6 +26,10 @@ def test_peak_memory_does_not_grow_with_the_update_count():
 
     added_update_mb = (80 - 16) * 8
     assert measure_peak_mb(80) - measure_peak_mb(16) < added_update_mb / 3
+
+
+def is_version_archive(content):
+    return content.startswith(msgspec.msgpack.encode({"format_version": 1, "versions": []})[:-1])
 
 
 async def test_disk_usage_follows_the_retention_policy_over_hundreds_of_rounds(cluster):
@@ -41,10 +47,17 @@ async def test_disk_usage_follows_the_retention_policy_over_hundreds_of_rounds(c
             await asyncio.sleep(0.5)
         box.cancel()
 
-    def list_file_names():
+    def has_only_retained_files():
+        """Three models with their manifests, and the archives of the old versions' records."""
         paths = cluster.directory.path.glob("nodes/*/data/blobs/*")
-        return {path.name for path in paths}
+        try:
+            contents = {path.name: path.read_bytes() for path in paths}
+        except FileNotFoundError:  # A node deleted it after the listing.
+            return False
+        archive_count = sum(map(is_version_archive, contents.values()))
+        max_archive_count = (200 - RECENT_RECORD_COUNT) // MIN_ARCHIVE_RECORD_COUNT
+        return len(contents) - archive_count == 2 * 3 and 1 <= archive_count <= max_archive_count
 
-    wait_until(lambda: len(list_file_names()) == 2 * 3)  # Three models with their manifests.
+    wait_until(has_only_retained_files)
     spooled = [path for path in cluster.directory.path.glob("nodes/*/spool/**/*") if path.is_file()]
     assert len(spooled) < 20
