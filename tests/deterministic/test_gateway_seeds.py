@@ -32,7 +32,7 @@ def test_seed_with_gateways_replays_the_same_log():
     assert first.store.batches == second.store.batches
 
 
-@pytest.mark.parametrize("seed", [50, 54])
+@pytest.mark.parametrize("seed", [36, 50, 54, 72])
 def test_update_that_a_gateway_cannot_send_does_not_stall_its_task(seed):
     """run_seed fails if a task stops publishing."""
     assert run_seed(seed, False, GatewayCluster).sent_sums

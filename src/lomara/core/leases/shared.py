@@ -3,10 +3,12 @@
 One group's max_staleness or max_versions must not cost another group such an update.
 """
 
+from collections import defaultdict
 from collections.abc import Iterator
 
+from lomara.core.context import Context
 from lomara.core.jobs.demand import get_open_version, get_version_limit
-from lomara.core.leases.lifecycle import get_base_version, list_sibling_jobs
+from lomara.core.leases.lifecycle import get_base_version, list_sibling_jobs, revoke_lease
 from lomara.core.state import ClusterState, Job, Lease
 
 
@@ -19,6 +21,25 @@ def iterate_shared_leases(state: ClusterState, job: Job) -> Iterator[Lease]:
         is_expected = lease.decision == "open" and (lease.running or not lease.holding)
         if lease.train and is_expected and list_sibling_jobs(state, lease, job):
             yield lease
+
+
+def revoke_leases_without_partners(context: Context, job: Job) -> None:
+    """Revoke the inherited leases of each site that has fewer of them than its min_sum_size.
+
+    No further lease of their model is granted, so their gateway could never send their sum.
+    """
+    state = context.state
+    groups: defaultdict[tuple[str, str], list[Lease]] = defaultdict(list)  # By site and model.
+    for box_name, lease_id in job.leases.items():
+        lease = state.boxes[box_name].leases[lease_id]
+        if lease.job == job.name:
+            break
+        if lease.train and lease.decision == "open":
+            groups[state.boxes[box_name].site, lease.model_id].append(lease)
+    for (site, _), leases in groups.items():
+        if len(leases) < state.gateway_sites.get(site, 1) and not any(x.sum_id for x in leases):
+            for lease in leases:
+                revoke_lease(context, lease)
 
 
 def must_await_shared_lease(state: ClusterState, job: Job) -> bool:

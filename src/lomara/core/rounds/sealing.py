@@ -17,7 +17,7 @@ from lomara.core.leases.lifecycle import (
     list_sibling_jobs,
     revoke_lease,
 )
-from lomara.core.leases.shared import must_await_shared_lease
+from lomara.core.leases.shared import must_await_shared_lease, revoke_leases_without_partners
 from lomara.core.state import ClusterState, Job, Lease, Round, Sum
 from lomara.core.updates.empty import review_refused_boxes
 from lomara.core.updates.unacknowledged import is_minimum_uploaded
@@ -58,6 +58,8 @@ def advance_round(context: Context, job: Job) -> None:
     state, spec, current = context.state, job.spec, job.open_round
     state.dormant_jobs.discard(job.name)
     review_refused_boxes(context, job)
+    if state.gateway_sites and state.time >= current.open_time + spec.round_seconds:
+        revoke_leases_without_partners(context, job)
     may_decide = True
     if state.has_cells:
         may_decide = state.is_root and current.remote is not None
