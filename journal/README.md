@@ -1,0 +1,109 @@
+# Journal
+
+Each file records one design decision: the problem, the options with their numbers, the failures and the wrong guesses.
+A file describes the commit that it names, and [the docs](../docs/architecture.md) describe the product.
+[open-bugs.md](open-bugs.md) and [open-leads.md](open-leads.md) list what is open, and `bugs/` has one report for each bug.
+
+## The log and its replicas
+
+- [The state machine and its log](state-machine.md)
+- [The consensus store](consensus-store.md)
+- [etcd's releases](etcd-versions.md)
+- [Log format 4: a frozen replay instead of versioned rules](log-format-4.md)
+- [The log keeps commands, not effects](effect-log.md)
+- [Task IDs and history IDs](identity.md)
+- [Cancelling a stalled membership change](membership-lock.md)
+- [Demoting an absent coordinator](demotion.md)
+
+## The control plane at scale
+
+- [The leader's cost per lease](leader-cost.md)
+- [One leader with 1,000 tasks](many-tasks.md)
+- [Cells: several logs behind one cluster](cells.md)
+- [Cells as processes](cell-processes.md)
+- [Credits](credits.md)
+- [Headroom on separate machines](headroom.md)
+- [Scale](scale.md)
+
+## The path of an update
+
+- [The main job and its target](main-job.md)
+- [Bulk transport](bulk-transport.md)
+- [Group commit, routing and the cost of the update path](group-commit.md)
+- [The cost of a small update](update-cost.md)
+- [Short rounds of fast boxes](short-rounds.md)
+- [A gateway's CPU time, and direct I/O in the spool](spool-direct-io.md)
+- [Blob store](blob-store.md)
+- [Aggregation kernels](aggregation-kernels.md)
+
+## Compression
+
+- [The codec of quantized updates](update-codec.md)
+- [Versions are published as patches](version-patches.md)
+- [Frozen tensors are a file of their own](frozen-tensors.md)
+- [Encodings in workloads](workload-encodings.md)
+
+## Right results
+
+- [Limits in the ticket](update-limits.md)
+- [One faulty box against a model](outliers.md)
+- [Buffered rounds, the staleness divisor and lossy encodings](staleness.md)
+- [Statistics are averaged as values](statistics-as-values.md)
+- [Tensor order and ties are declared](tensor-order.md)
+- [An evaluation is a lease with one result](evaluation-leases.md)
+- [One panel evaluates a task's versions](evaluation-panel.md)
+- [When and how to split a merged job](split-decision.md)
+- [Differential privacy](differential-privacy.md)
+- [The account of device time and bytes](usage-account.md)
+
+## Scheduling
+
+- [The fairness definition and its oracle](fairness-definition.md)
+- [The first scheduling policy: costs and reservations](scheduling-costs.md)
+- [The scheduling policy: prices and one lookahead](scheduling-policy.md)
+- [The scheduling policy: dispatch by lag](scheduling-by-lag.md)
+- [Tasks that arrive one after another](scheduling-arrivals.md)
+- [Suspending leases](suspension.md)
+- [The participation of slow boxes](slow-box-participation.md)
+- [Training times for each box and task](training-times.md)
+- [Queued grants](queued-grants.md)
+
+## Failures
+
+- [Device time that faults cost](faults.md)
+- [12,000 boxes under random faults](consortium-faults.md)
+- [Copies across zones](zones.md)
+- [Continuing a task whose blobs are lost](task-recovery.md)
+- [Uploads that outlast their worker or their agent](resumed-uploads.md)
+- [An hour without restarts](soak.md)
+
+## Hospitals
+
+- [The box agent and the simulated fleet](box-agent.md)
+- [Bundles, a site's controls, and failures on a box](bundles.md)
+- [Gateways](gateways.md)
+- [How long a gateway holds an update](gateway-hold.md)
+- [Delivering gateways' sums over a slow network](gateway-delivery.md)
+- [Certificates and client profiles](certificates.md)
+
+## Interfaces
+
+- [The HTTP API and the dashboard](api.md)
+- [The dashboard](dashboard.md)
+- [Changing a running task](task-changes.md)
+- [First use of each role](first-use.md)
+- [Packaging and configuration files](packaging.md)
+
+## Checks and measurements
+
+- [The independent check](independent-check.md)
+- [A differential test for pairs of features](differential-test.md)
+- [Command sequences](command-sequences.md)
+- [Two tiers of tests](test-tiers.md)
+- [Tests that failed now and then](intermittent-tests.md)
+- [A capacity violation of zero duration](zero-duration-capacity.md)
+- [The speed of `lomara simulate`](simulator-speed.md)
+- [The baseline](baseline.md)
+- [The figures of release `d384105`](figures-d384105.md)
+- [What the correctness fixes cost](cost-of-fixes.md)
+- [Design review of the whole source](design-review.md)
