@@ -55,12 +55,3 @@ class VirtualCell:
 
 def get_next_node(node: str) -> str:
     return NODE_NAMES[(NODE_NAMES.index(node) + 1) % len(NODE_NAMES)]
-
-
-def divide_sites(box_counts: dict[str, int], cell_count: int) -> dict[str, int]:
-    """Give each site, in order, to the cell with the fewest boxes."""
-    totals, cells = [0] * cell_count, {}
-    for site, box_count in box_counts.items():
-        cell = cells[site] = totals.index(min(totals))
-        totals[cell] += box_count
-    return cells

@@ -11,9 +11,10 @@ from lomara.core.state import Round
 from lomara.leadership.controller import Controller
 from lomara.protocol import link
 from lomara.simulation.population import Population
+from lomara.simulation.site_cells import divide_sites
 from lomara.simulation.sizes import create_task_start, describe_task_model
 from lomara.simulation.virtual.boxes import VirtualFleet
-from lomara.simulation.virtual.cells import VirtualCell, divide_sites, get_next_node
+from lomara.simulation.virtual.cells import VirtualCell, get_next_node
 from lomara.simulation.virtual.servers import ServerCapacity
 from lomara.simulation.virtual.sites import VirtualSites
 from lomara.simulation.virtual.timeline import Subject, Timeline
