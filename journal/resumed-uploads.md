@@ -43,8 +43,8 @@ The release's `rolling` run failed on overloaded cores, and was not repeated. An
 13 of the 21 leases that `flap` still lost had a complete upload, most of them short ones without a checkpoint. In the one that was traced, two
 long uploads left the box no idle uplink with which to send it again.
 
-The cost for updates of 50 kB is not resolved. Six alternating runs of `lomara bench ingest` before and after the commit, at a load average of 60 to 124,
-gave 87 (82-95) and 90 (80-104) CPU-s for each GB, and 322 (294-354) and 262 (213-390) updates a second. They need a repetition on an idle machine.
+A busy machine did not resolve the cost for updates of 50 kB. Six alternating runs of `lomara bench ingest` before and after the commit, at a load average of 60 to 124,
+gave 87 (82-95) and 90 (80-104) CPU-s for each GB, and 322 (294-354) and 262 (213-390) updates a second. On an idle machine, the difference was [within the range of the runs](update-cost.md#after-checkpoints-cells-queued-grants-and-patches).
 
 ## Mistakes
 

@@ -162,3 +162,29 @@ above 3%. The other processes take 1.35 ms, so the target would leave the worker
 
 Huge pages for the heap, as in the coordinators, were switched on in two of three workers in the middle of one run. Against
 the third, they saved 3% and 4.5%, after 1 to 2 CPU-s for the collapse. They were not kept.
+
+## After checkpoints, cells, queued grants and patches
+
+Neither a small update nor a cluster of one cell may become slower by these features. On a busy machine, updates of 50 kB
+had seemed to [fall by a fifth](resumed-uploads.md) with the spool's checkpoints. `d743a66` precedes all four features, and `a6c5d0c` has them.
+Three alternating runs of `lomara bench ingest --box-count 256` on 32 idle AMD EPYC cores, with the default install, TLS and one cell, in their order:
+
+| | `d743a66` | `a6c5d0c` | Ratio of the medians |
+| --- | --- | --- | --- |
+| `--seconds 15 --update-mb 0.05`: updates a second | 1,502; 1,877; 1,740 | 1,735; 1,627; 1,706 | 0.98 |
+| Server CPU for each, ms | 2.71; 2.17; 2.27 | 2.34; 2.49; 2.34 | 1.03 |
+| `--seconds 8 --update-mb 2`: updates a second | 624; 692; 658 | 691; 654; 698 | 1.05 |
+| Server CPU for each, ms | 7.91; 7.17; 7.61 | 7.08; 7.65; 7.22 | 0.95 |
+
+Every median of `a6c5d0c` is within the range of `d743a66`, so no profile was taken. That range is wide, and the first run is its worst:
+against the other two alone, the median at 50 kB has 6% fewer updates and 5% more CPU. A cost of that size is not excluded.
+The updates are `native` and too short for a checkpoint, so these runs measure what the features cost a task that does not use them.
+
+An earlier series of the 50 kB command compared `9d0441e` with `c959ec5`: 1,609 (1,581-1,716) and 1,774 (1,620-1,805) updates a second,
+at 2.48 (2.33-2.60) and 2.30 (2.25-2.47) ms.
+
+### Two cells with gateways
+
+One run of `lomara bench workload demo --cells 2 --gateways --size-scale 0.005 --time-scale 3` at `a6c5d0c`, on 9 busy cores, kept every
+promise through a kill and a partition of the root's leader, with 109 models recomputed. `worst_share` was 0.950, `worst_useful_share` 0.892,
+and the longest publish lag 4.4 workload seconds. It has no run with one cell to compare with.
