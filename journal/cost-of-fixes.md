@@ -1,6 +1,6 @@
 # What the correctness fixes cost
 
-docs/performance.md, under "Server cost", compares 92ef98a with 23e62b6 in three alternating runs on 32 cores, and with
+`lomara bench ingest` compared 92ef98a with 23e62b6 in three alternating runs on 32 cores, and with
 f9b15c5 for updates of 20 MB. The medians are 14% fewer small updates and 19% more CPU for each, and the ranges do not
 overlap. Earlier comparisons gave 18% fewer at ad1a106, 8% at 65ccee4 and 12% at f9b15c5. No profile was taken, so the
 cause is unknown.

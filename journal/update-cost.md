@@ -181,7 +181,9 @@ against the other two alone, the median at 50 kB has 6% fewer updates and 5% mor
 The updates are `native` and too short for a checkpoint, so these runs measure what the features cost a task that does not use them.
 
 An earlier series of the 50 kB command compared `9d0441e` with `c959ec5`: 1,609 (1,581-1,716) and 1,774 (1,620-1,805) updates a second,
-at 2.48 (2.33-2.60) and 2.30 (2.25-2.47) ms.
+at 2.48 (2.33-2.60) and 2.30 (2.25-2.47) ms. Two figures of the release `9d0441e` were not measured again: 109 (89-117) updates a second
+with `--update-mb 20`, and a longest pause in grants of 1.37 (1.21-1.39) s in
+`lomara bench faults --seconds 60 --seed 1 --fault kill:leader --fault pause:leader`.
 
 ### Two cells with gateways
 
