@@ -60,6 +60,7 @@ Because sizes differ, a box reports its update's size in its release, and the sc
 
 Accuracy after 120 rounds, in points from float32, for networks of about 100,000 parameters on 1,000 non-IID clients with staleness 0 to 2. This codec's bits include
 its headers, and the prototype's do not. These runs use the codec alone, without a cluster or rounded versions, and `a` was chosen on the same three models.
+[Other models, through real agents](encoding-quality.md), were measured later.
 
 | Model | Seeds | 50 updates, prototype | 50 updates, 0.26 to 0.27 bit | 8 updates, the default of 2 bits |
 | --- | --- | --- | --- | --- |
