@@ -42,6 +42,7 @@ A file describes the commit that it names, and [the docs](../docs/architecture.m
 - [Versions are published as patches](version-patches.md)
 - [Frozen tensors are a file of their own](frozen-tensors.md)
 - [Encodings in workloads](workload-encodings.md)
+- [The default rate keeps a model's quality](encoding-quality.md)
 
 ## Right results
 

@@ -139,8 +139,11 @@ def test_change_of_an_integer_table_by_one_box_enters_the_mean(client):
 @pytest.mark.slow
 def test_rounding_error_of_a_rejected_update_enters_no_later_version(client):
     config = create_config((0.01, 0.01, 100.1), jump_version=1, c_jump=0.01 / 100.1)
-    keys = TWO_OF_THREE | {"max_versions": None, "retain_versions": 100, "encoding": "bfloat16"}
+    keys = {"max_versions": None, "retain_versions": 100, "encoding": "bfloat16"}
     client.submit_task(create_spec("residual", config=config, **keys), ZERO_MODEL)
+    # Until then the round needs all three boxes, so no seal revokes the faulty lease of c.
+    wait_until(lambda: client.get_task("residual").site_error_counts.get("c", {}).get("invalid"))
+    client.update_task("residual", {"min_updates": 2, "round_seconds": 2})
 
     # The backoff after its rejection decides which version has the next update of c.
     wait_until(lambda: client.get_task("residual").site_update_counts.get("c"))
