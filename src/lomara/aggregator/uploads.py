@@ -37,6 +37,9 @@ _MAX_UNREAD_SECONDS = 2.0
 # Real seconds past its ticket's expiry for which a checkpoint is kept. Cluster time stands still
 # while the cluster is down.
 _CHECKPOINT_GRACE_SECONDS = 300.0
+# Real seconds for which a drain awaits an upload that has lost its connection. The drain itself
+# closes the control connection, which a small upload shares.
+_RECONNECTION_SECONDS = 5.0
 
 
 @dataclass(eq=False)
@@ -241,11 +244,14 @@ class UploadReceiver:
 
     def count_active_uploads(self, *, only_without_checkpoint: bool = False) -> int:
         """Count the uploads that are arriving, and all complete ones that have no answer."""
-        return sum(
-            upload.outcome is not None
-            or (upload.connection is not None and not (only_without_checkpoint and upload.label))
-            for upload in self._uploads.values()
-        )
+        min_idle_time = time.monotonic() - _RECONNECTION_SECONDS
+
+        def is_arriving(upload: _Upload) -> bool:
+            if only_without_checkpoint:
+                return upload.connection is not None and not upload.label
+            return upload.connection is not None or upload.idle_time > min_idle_time
+
+        return sum(x.outcome is not None or is_arriving(x) for x in self._uploads.values())
 
     async def save_checkpoints(self) -> None:
         """Let the next process resume the uploads that would take long to repeat."""
