@@ -3,6 +3,7 @@
 python benchmarks/share_sweep.py --seeds 1000-1199
 python benchmarks/share_sweep.py --seeds 100-104 --variants
 python benchmarks/share_sweep.py --seeds 1000-1049 --training-factor 4
+python benchmarks/share_sweep.py --seeds 2000-2099 --extreme --work-fractions 0.5-3
 python benchmarks/share_sweep.py hard-late-arrivals hard-synchronous
 """
 
@@ -13,6 +14,7 @@ from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from itertools import product
 from pathlib import Path
+from typing import get_args
 
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 
@@ -21,11 +23,12 @@ from consortium_variants import VARIANTS, create_variant
 from msgspec.structs import replace
 
 from lomara.protocol.link import GrantLeases, Order
+from lomara.protocol.tasks import Encoding
 from lomara.simulation.virtual.cells import VirtualCell
 from lomara.simulation.virtual.generator import generate_workload
 from lomara.simulation.virtual.simulator import Simulator
 from lomara.simulation.virtual.solo import simulate_alone
-from lomara.simulation.workload import Workload, load_workload
+from lomara.simulation.workload import Workload, load_workload, set_encoding, set_work_fractions
 from lomara.verification.report import Report, create_report
 from lomara.verification.share import PROMISED_SHARE
 
@@ -59,6 +62,8 @@ def create_workloads(arguments: argparse.Namespace) -> dict[str, Workload]:
 
 
 def simulate_workload(arguments: argparse.Namespace, workload: Workload) -> Report:
+    workload = set_encoding(workload, arguments.encoding)
+    workload = set_work_fractions(workload, arguments.work_fractions)
     if arguments.without_suspension:
         classes = tuple(replace(item, max_suspended_leases=0) for item in workload.fleet.classes)
         workload = replace(workload, fleet=replace(workload.fleet, classes=classes))
@@ -112,6 +117,8 @@ def main() -> None:
         default=1.0,
         help="The first tenant's real over its declared train_seconds. Only the others are judged.",
     )
+    parser.add_argument("--work-fractions", metavar="MIN-MAX", help="Of every task, as 0.5-3.")
+    parser.add_argument("--encoding", choices=get_args(Encoding), help="Of every task.")
     parser.add_argument("--skip-solo-runs", action="store_true", help="Classify no miss.")
     parser.add_argument("--output", type=Path, help="Write the reports, by workload, as JSON.")
     parser.add_argument("--processes", type=int, default=os.cpu_count())

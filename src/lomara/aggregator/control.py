@@ -28,6 +28,7 @@ from lomara.protocol.box import (
     Resolve,
     Revoke,
     SetSlices,
+    SetWork,
     SiteGateways,
     Welcome,
     WorkerMessage,
@@ -230,6 +231,10 @@ class ControlService:
         for connection_id, slices in order.slices.items():
             if connection := self._connections.get(connection_id):
                 connection.send(SetSlices(slices))
+
+    def send_work(self, message: SetWork) -> None:
+        if connection := self._by_box.get(parse_lease_id(message.lease)[0]):
+            connection.send(message)
 
     def send_answer(self, answer: Receipt | Rejection | NoAnswer) -> None:
         if connection := self._by_box.get(parse_lease_id(answer.lease)[0]):

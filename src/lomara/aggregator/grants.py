@@ -65,6 +65,7 @@ def create_grant(
         max_extension_seconds=lease.max_extension_seconds,
         frozen=_describe_frozen(terms.frozen) if terms.frozen else None,
         patches=None if terms.patches is None else tuple(map(_describe_patch, terms.patches)),
+        work_bounds=lease.work_bounds,
         follows=lease.follows,
         start_timeout_seconds=max(0.0, lease.start_deadline - cluster_time),
     )

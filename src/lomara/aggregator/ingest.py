@@ -150,6 +150,8 @@ class IngestWorker(ABC, Generic[_Context, _Sums]):
                 self._control.grant_leases(order)
             case link.SendSlices():
                 self._control.send_slices(order)
+            case link.SendWork(message):
+                self._control.send_work(message)
             case link.SumVerdict():
                 self._sums.apply_verdict(order)
             case link.WelcomeBox():

@@ -28,6 +28,12 @@ from lomara.protocol.cells import MAX_CELL_COUNT
 def simulate_workload(
     workload_name: WorkloadArgument,
     encoding: EncodingOption = None,
+    work_fractions: Annotated[
+        str | None,
+        typer.Option(
+            metavar="MIN-MAX", help="Replaces every task's min_work_fraction and max_work_fraction."
+        ),
+    ] = None,
     fleet_scale: FleetScaleOption = 1.0,
     size_scale: SizeScaleOption = 1.0,
     time_scale: TimeScaleOption = 1.0,
@@ -58,12 +64,12 @@ def simulate_workload(
     from lomara.simulation.virtual.servers import ServerCapacity
     from lomara.simulation.virtual.simulator import Simulator
     from lomara.simulation.virtual.solo import simulate_alone
-    from lomara.simulation.workload import Scale, load_workload
+    from lomara.simulation.workload import Scale, load_workload, set_work_fractions
     from lomara.verification.history import write_history
     from lomara.verification.report import create_report
 
     scale = Scale(fleet_scale, size_scale, time_scale)
-    workload = load_workload(workload_name, scale, encoding)
+    workload = set_work_fractions(load_workload(workload_name, scale, encoding), work_fractions)
     servers = ServerCapacity(server_spool_gb, server_mbps, server_leases_per_second)
     hold_seconds = choose_hold_seconds(workload, gateways, hold_seconds)
     require_writable(report_path, history_path)

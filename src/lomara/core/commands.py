@@ -103,6 +103,13 @@ class ChangeSlices(Tagged):
     uplink_mbps: dict[str, float]  # By lease ID.
 
 
+class ChangeWork(Tagged):
+    """Give an elastic lease another work_fraction. Its minimum asks it to stop and upload."""
+
+    lease: str
+    work_fraction: float
+
+
 class StopCancelledLeases(Tagged):
     """Revoke the leases that serve only cancelled tasks. The leader logs it after a cancel."""
 
@@ -300,6 +307,7 @@ Command = (
     | DelayRound
     | CompleteRound
     | ChangeSlices
+    | ChangeWork
     | StopCancelledLeases
     | RemoveBoxes
     | ExpireLeases

@@ -17,8 +17,8 @@ from lomara.core.evaluations import results as evaluations
 from lomara.core.jobs import composition as jobs
 from lomara.core.jobs import demand
 from lomara.core.jobs.dormancy import is_dormant
+from lomara.core.leases import elastic, queued, slices
 from lomara.core.leases import lifecycle as leases
-from lomara.core.leases import queued, slices
 from lomara.core.leases.extensions import extend_lease
 from lomara.core.leases.reservations import reserve_members
 from lomara.core.rounds import publication
@@ -42,6 +42,8 @@ def apply_command(context: Context, command: commands.Command) -> None:
                 leases.grant_lease(context, command)
         case commands.ChangeSlices():
             slices.change_slices(context, command)
+        case commands.ChangeWork():
+            elastic.change_work(context, command)
         case commands.DelayRound():
             rounds.delay_round(context, command)
         case commands.CompleteRound(name):

@@ -37,6 +37,9 @@ class StateObserver:
     def on_lease_resumed(self, lease: Lease) -> None:
         """The lease was resumed, or it was not suspended and its uplink slice was replaced."""
 
+    def on_work_changed(self, lease: Lease) -> None:
+        """lease.work_fraction changed."""
+
     def on_lease_moved(self, lease: Lease, previous_worker: str) -> None:
         """lease.upload_worker changed."""
 

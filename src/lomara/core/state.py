@@ -34,6 +34,7 @@ from lomara.protocol.quantization import Quantization, QuantizedRounds
 from lomara.protocol.site_api import SiteRules
 from lomara.protocol.tasks import Member, ModelInfo, TaskSpec, TaskStatus
 from lomara.protocol.values import Record
+from lomara.protocol.work import WorkBounds
 
 # Of log batches and snapshots. It rises with any released change of a command or a rule, because a
 # replica must not apply another release's commands. lomara.migration reads the earlier formats.
@@ -88,6 +89,8 @@ class Lease(Record):
     quantization: Quantization | None = None  # Its cap is upload_bytes.
     predecessor_id: str = ""  # The lease behind which it is or was queued.
     successor_id: str = ""  # The lease that is queued behind it now.
+    work_bounds: WorkBounds | None = None  # None: it is not elastic.
+    is_work_changed: bool = False  # Its work_fraction is not that of its grant.
 
     def apply_capacity_event(self, event: states.CapacityEvent) -> None:
         try:

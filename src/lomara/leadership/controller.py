@@ -11,6 +11,7 @@ from lomara.core.commands import (
     ApplyReports,
     ChangeSlices,
     ChangeTask,
+    ChangeWork,
     Command,
     EndSession,
     ExpireLeases,
@@ -93,7 +94,8 @@ _SOFT_REPORT_TYPES = frozenset(
 _UNLOGGED_REPORT_TYPES = frozenset({Inventory, CopyProgress})
 # These have no value from a request, so they can always be stored.
 _FREQUENT_COMMAND_TYPES = frozenset(
-    {AdvanceTime, ApplyReports, ChangeSlices, GrantLease, ApplyMessages, SetRemoteCounts}
+    {AdvanceTime, ApplyReports, ApplyMessages, SetRemoteCounts}
+    | {ChangeSlices, ChangeWork, GrantLease}
 )
 # These have several steps and no precondition, so an error in one is not a refusal.
 _UNCONDITIONAL_COMMAND_TYPES = frozenset(

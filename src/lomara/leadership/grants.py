@@ -10,6 +10,7 @@ from lomara.core.blobs import get_blob
 from lomara.core.jobs.composition import combine_specs, list_scalars
 from lomara.core.jobs.members import list_buffer_tensors
 from lomara.core.jobs.patches import list_lease_patches
+from lomara.core.leases.elastic import list_work_orders
 from lomara.core.leases.extensions import get_extension_limit
 from lomara.core.leases.lifecycle import get_lease_jobs
 from lomara.core.leases.slices import list_changed_slices
@@ -175,6 +176,7 @@ class GrantWriter:
                     slices=list_changed_slices(box) or None,
                     discard_residual=job is not None and box.name in job.invalid_boxes,
                     max_extension_seconds=self._get_remaining_extension(lease),
+                    work_bounds=lease.work_bounds,
                 )
             )
             if is_queued:
@@ -203,6 +205,7 @@ class GrantWriter:
             *(DisconnectBox(box, number) for number, box in worker.displaced_connections.items()),
             *(RevokeLease(lease.id) for lease in leases if lease.capacity_state in STOPPED_STATES),
             *(order for _, order in self.create_orders(recent, resliced_boxes)),
+            *(order for box in worker.boxes for order in list_work_orders(state.boxes[box])),
         ]
 
     def _get_remaining_extension(self, lease: Lease) -> float:

@@ -28,6 +28,7 @@ from lomara.protocol.values import (
     PositiveInt,
     TaskScalars,
 )
+from lomara.protocol.work import WorkBounds
 
 PROTOCOL_VERSION = 1
 CONTROL_PATH = "/v1/control"
@@ -54,6 +55,8 @@ FROZEN_TENSORS_FEATURE = "frozen_tensors"
 EXTENSION_FEATURE = "extension"  # The box may send Extend.
 # No task needs it. A box without it gets no Grant with `follows`.
 QUEUED_GRANTS_FEATURE = "queued_grants"
+# No task needs it. A box without it gets no Grant with `work_bounds`, and no SetWork.
+ELASTIC_FEATURE = "elastic"
 # From the commit of a queued grant to its latest start. A cut-off box starts none after 10 s.
 MAX_QUEUED_SECONDS = 8.0
 
@@ -123,6 +126,7 @@ class Release(Message, tag="release", forbid_unknown_fields=True, omit_defaults=
     download_bytes: NonNegativeInt | None = None
     patch_count: NonNegativeInt = 0  # Of the patches that gave the base model.
     upload_bytes: NonNegativeInt | None = None  # Only for a grant with `quantization`.
+    work_fraction: PositiveFloat | None = None  # Done in train_seconds. Only with `work_bounds`.
 
     @property
     def active_seconds(self) -> float:
@@ -252,6 +256,8 @@ class Grant(Message, tag="grant"):
     frozen: GrantedFrozen | None = None
     follows: str | None = None  # It is queued, and starts when this lease is released as uploaded.
     start_timeout_seconds: float = 0.0  # From receipt of a queued grant to its latest start.
+    # The lease is elastic: its work may change within these, and its update is normalized for it.
+    work_bounds: WorkBounds | None = None
 
     @property
     def bundle(self) -> str | None:
@@ -266,6 +272,13 @@ class SetSlices(Message, tag="set_slices"):
     """
 
     slices: Slices
+
+
+class SetWork(Message, tag="set_work"):
+    """Replace an elastic lease's work_fraction. Having done that much, it stops and uploads."""
+
+    lease: str
+    work_fraction: float
 
 
 class Revoke(Message, tag="revoke"):
@@ -298,4 +311,6 @@ class NoAnswer(Message, tag="no_answer", omit_defaults=True):
 
 
 BoxMessage = Hello | Heartbeat | Release | Evaluation | Resolve | Extend
-WorkerMessage = Welcome | Heartbeat | Grant | SetSlices | Revoke | Receipt | Rejection | NoAnswer
+WorkerMessage = (
+    Welcome | Heartbeat | Grant | SetSlices | SetWork | Revoke | Receipt | Rejection | NoAnswer
+)

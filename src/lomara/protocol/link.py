@@ -18,6 +18,7 @@ from lomara.protocol.box import (
     Rejection,
     Release,
     Resolve,
+    SetWork,
     Slices,
 )
 from lomara.protocol.errors import ErrorCode
@@ -37,6 +38,7 @@ from lomara.protocol.tasks import (
     TrainerConfig,
 )
 from lomara.protocol.values import Blob, Digest, FileInfo, FrozenBlob, LeaseId, Record
+from lomara.protocol.work import WorkBounds
 
 LINK_PATH = "/v1/internal/link"
 # In the refusal of a coordinator that has a quorum, while that quorum replaces its leader.
@@ -122,6 +124,7 @@ class Update(Record):
     affinity: list[list[float]] | None = None  # [recipient][source], in member order.
     # By task, for the members whose sample count or weight is not that of the trunk, above.
     members: dict[str, MemberWeight] | None = None
+    work_fraction: float = 1.0  # The local work that its box reports, and divided its delta by.
 
     @property
     def head_weights(self) -> dict[str, float] | None:
@@ -356,6 +359,7 @@ class LeaseOrder(Record):
     max_extension_seconds: float = 0.0
     follows: str | None = None  # The predecessor of a queued lease.
     start_deadline: float = 0.0  # Of a queued lease, in cluster time.
+    work_bounds: WorkBounds | None = None
 
 
 class GrantLeases(Tagged):
@@ -370,6 +374,12 @@ class SendSlices(Tagged):
     """Send each box a SetSlices, unless its connection has been replaced or closed."""
 
     slices: dict[int, Slices]  # By connection.
+
+
+class SendWork(Tagged):
+    """Send the message to its lease's box."""
+
+    message: SetWork
 
 
 class WelcomeBox(Tagged):
@@ -558,6 +568,7 @@ Order = (
     Directory
     | GrantLeases
     | SendSlices
+    | SendWork
     | WelcomeBox
     | DisconnectBox
     | RevokeLease

@@ -27,6 +27,7 @@ ConfigScalar = bool | int | float | str
 TrainerConfig = dict[str, ConfigScalar | list[ConfigScalar | list[ConfigScalar]]]
 TensorOrders = dict[str, tuple[str, ...]]  # The `tensor_order` of each task that sets it.
 BUNDLE_PREFIX = "bundle:"  # No name has a colon.
+MAX_WORK_FRACTION = 10.0
 STANDARD_SCALARS = ("loss", "accuracy")  # Every task accepts these.
 MOMENT_NAMES = {"fedavg": (), "fedavgm": ("momentum",), "fedadam": ("momentum", "second_moment")}
 
@@ -78,8 +79,9 @@ class TaskSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     retain_versions: Annotated[int, Meta(ge=1, le=1000)] = 10
     best_metric: Name | None = None  # The version with its best value is also retained.
     best_mode: Literal["min", "max"] | None = None  # None: min for loss, and max for accuracy.
-    # Below 1, a slow box may be leased as little as this fraction of the local work.
+    # A lease does between min_work_fraction and max_work_fraction times the nominal local work.
     min_work_fraction: Annotated[float, Meta(gt=0, le=1)] = 1.0
+    max_work_fraction: Annotated[float, Meta(ge=1, le=MAX_WORK_FRACTION)] = 1.0
     # How many boxes evaluate each published version on their held-out data.
     evaluation_box_count: NonNegativeInt = 0
     optimizer: OptimizerSpec = OptimizerSpec()

@@ -64,7 +64,7 @@ def record_release(
             allowed = count_megabits(held, 0.0, run_seconds, box.uplink_limit) + 1e-9
             train_seconds = run_seconds * (1 - megabits / allowed)
             train_seconds -= estimate_fixed_seconds(box, job, 0.0)
-    train_seconds /= lease.work_fraction
+    train_seconds /= release.work_fraction or lease.work_fraction
     is_lower_bound = not (is_complete or upload_seconds)
     if train_seconds >= policy.MIN_MEASURED_SECONDS and (
         not is_lower_bound or train_seconds > estimate_train_seconds(box, job)

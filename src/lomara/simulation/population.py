@@ -9,6 +9,7 @@ from msgspec import Struct
 from numpy.typing import NDArray
 
 from lomara.protocol.box import (
+    ELASTIC_FEATURE,
     EXTENSION_FEATURE,
     QUANTIZED_FEATURE,
     QUEUED_GRANTS_FEATURE,
@@ -21,6 +22,7 @@ from lomara.simulation.workload import ModelFamily, Workload, WorkloadEvent
 from lomara.verification.history import BoxUp
 
 MEDIAN_SAMPLE_COUNT = 20
+FEATURES = (QUANTIZED_FEATURE, QUEUED_GRANTS_FEATURE, EXTENSION_FEATURE, ELASTIC_FEATURE)
 TRAINERS: tuple[str, ...] = get_args(ModelFamily)
 
 EVALUATION_TIME_FRACTION = 0.1  # Of the training time: one forward pass over fewer samples.
@@ -170,7 +172,7 @@ class Population:
                 downlink_mbps=float(self.downlink_mbps[index]),
                 datasets=tuple(name for name, mask in self.dataset_masks.items() if mask[index]),
                 trainers=TRAINERS,
-                features=(QUANTIZED_FEATURE, QUEUED_GRANTS_FEATURE, EXTENSION_FEATURE),
+                features=FEATURES,
                 max_suspended_leases=int(self.max_suspended_counts[index]),
                 borrows_uplink=self.workload.fleet.borrow_uplink,
             ),

@@ -1,6 +1,7 @@
 """The workload file: a fleet, its tenants, their tasks and a list of timed events."""
 
 import math
+import re
 from collections import Counter
 from collections.abc import Iterable
 from pathlib import Path
@@ -12,7 +13,7 @@ from msgspec.structs import replace
 from lomara.protocol.box import SuspendedCount
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.quantization import choose_default_rate
-from lomara.protocol.tasks import Encoding, TaskSpec
+from lomara.protocol.tasks import MAX_WORK_FRACTION, Encoding, TaskSpec
 from lomara.protocol.values import (
     Name,
     NonNegativeFloat,
@@ -128,6 +129,7 @@ class WorkloadTask(Table, frozen=True):
     merge_family: Name | None = None
     true_cluster: Name | None = None
     min_work_fraction: Fraction = 1.0
+    max_work_fraction: Annotated[float, Meta(ge=1, le=MAX_WORK_FRACTION)] = 1.0
     encoding: Encoding = "native"
     bits_per_parameter: Annotated[float, Meta(ge=0.01, le=16)] | None = None
 
@@ -236,6 +238,24 @@ def set_encoding(workload: Workload, encoding: Encoding | None) -> Workload:
     return replace(workload, tasks=tuple(tasks))
 
 
+def set_work_fractions(workload: Workload, work_fractions: str | None) -> Workload:
+    """Replace every task's bounds on its local work with MIN-MAX, unless that is None."""
+    if work_fractions is None:
+        return workload
+    match = re.fullmatch(r"(\d*\.?\d+)-(\d*\.?\d+)", work_fractions)
+    if not (match and 0 < float(match[1]) <= 1 <= float(match[2]) <= MAX_WORK_FRACTION):
+        raise LomaraError(
+            "invalid",
+            f"--work-fractions is {work_fractions!r}; expected MIN-MAX with "
+            f"0 < MIN <= 1 <= MAX <= {MAX_WORK_FRACTION:g}, such as 0.5-3",
+        )
+    tasks = tuple(
+        replace(task, min_work_fraction=float(match[1]), max_work_fraction=float(match[2]))
+        for task in workload.tasks
+    )
+    return replace(workload, tasks=tasks)
+
+
 def _list_family(workload: Workload, task: WorkloadTask) -> list[WorkloadTask]:
     if task.merge_family is None:
         return []
@@ -295,6 +315,7 @@ def create_task_spec(workload: Workload, task: WorkloadTask) -> TaskSpec:
         max_staleness=task.max_staleness,
         max_leases=task.max_leases,
         min_work_fraction=task.min_work_fraction,
+        max_work_fraction=task.max_work_fraction,
         encoding=task.encoding,
         bits_per_parameter=task.bits_per_parameter,
         merge_family=task.merge_family,

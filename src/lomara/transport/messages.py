@@ -20,6 +20,7 @@ from lomara.protocol.values import (
     MemberSampleCounts,
     NonNegativeFloat,
     NonNegativeInt,
+    PositiveFloat,
     PositiveInt,
     TaskScalars,
 )
@@ -61,6 +62,7 @@ class Upload(Request, tag="upload", omit_defaults=True):
     # The request ends with Received, and the answer comes on this worker's control connection.
     answer_on_control: bool = False
     member_sample_counts: MemberSampleCounts | None = None
+    work_fraction: PositiveFloat = 1.0  # The local work done. Only for a grant with `work_bounds`.
 
 
 class Query(Request, tag="query"):

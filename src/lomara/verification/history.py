@@ -59,6 +59,7 @@ class TaskStart(Line, tag="task_start"):
     merge_family: str | None = None
     true_cluster: str | None = None
     min_work_fraction: float = 1.0
+    max_work_fraction: float = 1.0
     quality: float | None = None  # Of version 0, on held-out data.
     encoding: str = "native"
     bits_per_parameter: float | None = None
@@ -118,6 +119,7 @@ class LeaseEnd(Line, tag="lease_end", omit_defaults=True):
     upload_rates: list[tuple[float, NonNegativeFloat]] | None = None
     upload_bytes: NonNegativeInt | None = None  # None: the task's upload_mb.
     download_bytes: NonNegativeInt | None = None  # None: the whole model.
+    work_fraction: PositiveFloat | None = None  # Of an elastic lease's uploaded update.
 
 
 class LeaseRefused(Line, tag="lease_refused"):

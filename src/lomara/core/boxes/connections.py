@@ -8,6 +8,7 @@ from lomara.core.boxes.receipts import archive_receipts
 from lomara.core.boxes.site_rules import set_declared_capacity
 from lomara.core.commands import EnrolBox
 from lomara.core.context import Context
+from lomara.core.leases.elastic import list_work_orders
 from lomara.core.leases.lifecycle import (
     decide_lease,
     get_lease_jobs,
@@ -159,6 +160,8 @@ def join_box(context: Context, worker: Worker, report: BoxJoined) -> None:
     context.send_to_box(box, WelcomeBox(box.name, box.connection, revoked))
     if held_ids:
         context.resliced_boxes[box.name] = None
+        for order in list_work_orders(box):
+            context.send_to_box(box, order)
     context.observer.on_box_changed(box)
 
 

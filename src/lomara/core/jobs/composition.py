@@ -64,6 +64,7 @@ def combine_specs(specs: Sequence[TaskSpec]) -> TaskSpec:
         target_updates=_combine_targets(specs),
         abort_seconds=_get_greatest_limit([spec.abort_seconds for spec in specs]),
         min_work_fraction=max(spec.min_work_fraction for spec in specs),
+        max_work_fraction=min(spec.max_work_fraction for spec in specs),
         evaluation_box_count=max(spec.evaluation_box_count for spec in specs),
         max_update_norm=_get_least_limit(spec.max_update_norm for spec in specs),
         max_sample_count=_get_least_limit(spec.max_sample_count for spec in specs),

@@ -9,7 +9,15 @@ from types import MappingProxyType
 from msgspec import Struct
 
 from lomara.aggregator.tickets import Ticket
-from lomara.protocol.box import PROTOCOL_VERSION, Evaluation, Hello, LeaseOutcome, Release, Slices
+from lomara.protocol.box import (
+    PROTOCOL_VERSION,
+    Evaluation,
+    Hello,
+    LeaseOutcome,
+    Release,
+    SetWork,
+    Slices,
+)
 from lomara.protocol.link import (
     BoxJoined,
     BoxLeft,
@@ -21,6 +29,7 @@ from lomara.protocol.link import (
 )
 from lomara.protocol.uplink import MIN_UPDATE_FRACTIONS, divide_uplink, get_max_uplink
 from lomara.protocol.values import BYTES_PER_MEGABIT
+from lomara.protocol.work import WorkBounds, compute_upload_reserve
 from lomara.simulation.population import EVALUATION_TIME_FRACTION, Population, SimulatedBox
 from lomara.simulation.virtual.gateway import VirtualGateway
 from lomara.simulation.virtual.timeline import Timeline
@@ -32,6 +41,18 @@ from lomara.verification import history
 DETECTION_SECONDS = 10.0
 # A box abandons an upload that is too slow for its deadline after measuring it for this long.
 MEASUREMENT_SECONDS = 30.0
+# A trainer that is asked to stop completes its present step.
+STEP_SECONDS = 0.01
+
+
+class ElasticWork(Struct, gc=False):
+    bounds: WorkBounds
+    target_fraction: float
+    nominal_seconds: float  # Of the training, on this box.
+    overhead_seconds: float  # The rest of the lease's work_seconds.
+
+    def compute_work_seconds(self, work_fraction: float) -> float:
+        return self.overhead_seconds + work_fraction * self.nominal_seconds
 
 
 class VirtualLease(Struct, gc=False):
@@ -57,6 +78,26 @@ class VirtualLease(Struct, gc=False):
     upload_bytes: int = 0
     download_bytes: int = 0
     patch_count: int = 0
+    elastic: ElasticWork | None = None
+
+    def fit_training(self) -> None:
+        """End an elastic lease's training at its target, or in time for the upload."""
+        elastic, done_seconds = self.elastic, self.active_seconds
+        if elastic is None or done_seconds >= self.work_seconds:
+            return
+        seconds = elastic.compute_work_seconds(elastic.target_fraction)
+        if self.uplink_mbps:
+            reserve = compute_upload_reserve(self.remaining_megabits, self.uplink_mbps)
+            seconds = min(seconds, done_seconds + self.deadline - reserve - self.progress_time)
+        min_seconds = elastic.compute_work_seconds(elastic.bounds.min_fraction)
+        self.work_seconds = max(seconds, min_seconds, done_seconds + STEP_SECONDS)
+
+    def get_work_fraction(self) -> float | None:
+        """Return the local work that an elastic lease has done, if that is any."""
+        if self.elastic is None or not self.elastic.nominal_seconds:
+            return None
+        seconds = min(self.active_seconds, self.work_seconds) - self.elastic.overhead_seconds
+        return seconds / self.elastic.nominal_seconds if seconds > 0 else None
 
     def advance(self, time: float) -> None:
         if self.uplink_mbps:
@@ -253,6 +294,13 @@ class VirtualFleet:
             lease.train, lease.work_deadline = False, order.deadline
             train_seconds = lease.work_seconds - download_seconds
             lease.work_seconds = download_seconds + EVALUATION_TIME_FRACTION * train_seconds
+        elif order.work_bounds:
+            nominal_seconds = terms.train_seconds / spec.speed
+            overhead_seconds = lease.work_seconds - nominal_seconds * order.work_fraction
+            lease.elastic = ElasticWork(
+                order.work_bounds, order.work_fraction, nominal_seconds, overhead_seconds
+            )
+            lease.fit_training()
         gateway = self.gateways.get(order.upload_worker)
         if gateway and gateway.is_running:
             lease.route = (gateway, gateway.start_download(terms, order, downloads))
@@ -265,6 +313,14 @@ class VirtualFleet:
         for connection, slices in order.slices.items():
             if box := self._online_boxes.get(connection):
                 self._set_slices(box, slices)
+
+    def set_work(self, message: SetWork) -> None:
+        lease = self._boxes[message.lease.rpartition(":")[0]].leases.get(message.lease)
+        if lease is not None and lease.elastic is not None:
+            lease.advance(max(self._timeline.now, lease.progress_time))
+            lease.elastic.target_fraction = message.work_fraction
+            lease.fit_training()
+            self._schedule_event(lease)
 
     def revoke_lease(self, lease_id: str) -> None:
         box = self._boxes[lease_id.rpartition(":")[0]]
@@ -320,6 +376,7 @@ class VirtualFleet:
                 lease.advance(now)
                 lease.uplink_mbps = lease.rate_mbps = uplink_mbps
                 lease.max_uplink_mbps = max(lease.max_uplink_mbps, uplink_mbps)
+                lease.fit_training()
                 self._schedule_event(lease)
         if box.is_uplink_shared:
             self._share_uplink(box, now)
@@ -367,6 +424,7 @@ class VirtualFleet:
                 lease.upload_rates,
                 upload_bytes,
                 download_bytes,
+                lease.get_work_fraction() if outcome == "uploaded" else None,
             )
         )
         work_seconds = min(lease.active_seconds, lease.work_seconds)
@@ -375,6 +433,7 @@ class VirtualFleet:
         upload_seconds = lease.active_seconds - work_seconds
         release = Release(lease.id, outcome, None, download_seconds, train_seconds, upload_seconds)
         release.upload_bytes, release.download_bytes = upload_bytes, download_bytes
+        release.work_fraction = lease.get_work_fraction()
         if download_bytes == lease.download_bytes:
             release.patch_count = lease.patch_count
         box.home.reports.append(BoxSent(release))

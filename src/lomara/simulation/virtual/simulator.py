@@ -217,6 +217,8 @@ class Simulator:
             self._fleet.start_leases(order, jobs[order.terms.job].upload_bytes)
         elif type(order) is link.SendSlices:
             self._fleet.send_slices(order)
+        elif type(order) is link.SendWork:
+            self._fleet.set_work(order.message)
         elif type(order) is link.SumVerdict:
             self._fleet.record_receipts(order.acknowledged)
         elif type(order) is link.WelcomeBox:
