@@ -17,6 +17,14 @@ def test_small_updates_stay_on_their_home_workers(worker_count: int) -> None:
     assert fleet.route_leases("job", homes, mbps=0.1) == homes
 
 
+def test_small_fast_updates_stay_on_unequally_loaded_home_workers() -> None:
+    fleet = Fleet(6)
+    fleet.add_job("job", 50_000, last_update_count=256)
+    homes = fleet.names[:1] * 156 + fleet.names[1:] * 20
+
+    assert fleet.route_leases("job", homes, mbps=1e6) == homes
+
+
 def test_large_slow_updates_meet_on_one_worker() -> None:
     fleet = Fleet(10)
     fleet.add_job("job", 200 * 10**6)

@@ -10,6 +10,8 @@ from lomara.protocol.placement import HANDSHAKE_BYTES, rank_workers
 from lomara.protocol.values import BYTES_PER_MEGABIT
 
 SUM_OVERHEAD_BYTES = 1e6  # What a sum costs besides its size, in equally costly bytes.
+# A smaller update needs no connection of its own at its box's home worker.
+MAX_HOME_UPLOAD_BYTES = 500_000
 # A worker is loaded above this rate or this part of its spool, if it also holds more than
 # MAX_LOAD_RATIO times the mean of the reserved bytes. The mean anticipates the rest of the job's
 # round, up to LOAD_MARGIN_COUNT uploads for each worker, so that a few leases share a sum.
@@ -112,6 +114,8 @@ class UploadRouter:
         )
         if not (home_worker in route or is_home_cheaper):
             home_worker = None
+        # Credits measure a worker's load, so a small lease leaves its home only if they run out.
+        must_stay_home = is_home_cheaper and size < MAX_HOME_UPLOAD_BYTES
 
         def can_take(name: str) -> bool:
             return self._has_credit(name, size) and (
@@ -128,7 +132,7 @@ class UploadRouter:
                 continue
             max_bytes = min(light_bytes, MIN_LOAD_SPOOL_FRACTION * worker.info.spool_bytes)
             has_room = worker.reserved_bytes <= max_bytes or get_load(name) <= even_bytes
-            if has_room and can_take(name):
+            if (has_room or (must_stay_home and name == home_worker)) and can_take(name):
                 break
         else:
             candidates = filter(can_take, sorted(pool, key=get_load))
