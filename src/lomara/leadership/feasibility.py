@@ -63,13 +63,22 @@ def _find_lasting_obstacle(
         return None
     # A single new box can remove an obstacle, so only a current snapshot may report one.
     current = take_snapshot(fleet, cluster, include_offline=True, tolerance=0.0)
-    return find_obstacle(scheduler, job, current, includes_offline=True)
+    scope = "" if cluster is None else f"in cell {scheduler.state.cell}, "
+    return find_obstacle(scheduler, job, current, includes_offline=True, census_scope=scope)
 
 
 def find_obstacle(
-    scheduler: Scheduler, job: Requirements, fleet: FleetSnapshot, *, includes_offline: bool = False
+    scheduler: Scheduler,
+    job: Requirements,
+    fleet: FleetSnapshot,
+    *,
+    includes_offline: bool = False,
+    census_scope: str = "",
 ) -> Obstacle | None:
-    """Return why no box of `fleet` can run the job, or too few for a round to publish."""
+    """Return why no box of `fleet` can run the job, or too few for a round to publish.
+
+    census_scope precedes the counts of unavailable boxes, which cover only the scheduler's cell.
+    """
     if _find_unmet_requirement(job, fleet) is None:
         return None
     counts = count_unavailable_boxes(scheduler, job)
@@ -84,7 +93,8 @@ def find_obstacle(
     would_suffice = eligible_count + counts.total() >= job.spec.min_updates
     if not setting or (setting == "min_updates" and would_suffice):
         setting = counts.most_common(1)[0][0].setting
-    return Obstacle(setting, f"{obstacle.description}; {describe_causes(counts, job.spec.dataset)}")
+    causes = describe_causes(counts, job.spec.dataset)
+    return Obstacle(setting, f"{obstacle.description}; {census_scope}{causes}")
 
 
 def _find_unmet_requirement(

@@ -25,10 +25,13 @@ def merge_shares(cells: list[CellShare]) -> ShareStatus:
     resource_index = RESOURCE_NAMES.index(main.share.dominant_resource)
     held_amount = sum(x.share.dominant_share * x.capacity[resource_index] for x in cells)
     reason = main.share.reason
+    causes = _add_causes([share.unavailable_boxes for share in shares])
     # Without an eligible box, the reason counts all of its cell's online boxes.
     counted_cells = eligible_shares if main.share.eligible_box_count else _list_online_cells(cells)
     if reason and len(counted_cells) > 1:
         reason = f"in cell {main.cell}, {reason}"
+    else:
+        reason = _replace_causes(reason, main.share.unavailable_boxes, causes)
     return ShareStatus(
         running_slot_count=sum(share.running_slot_count for share in shares),
         entitled_slot_count=sum(share.entitled_slot_count for share in shares),
@@ -43,7 +46,7 @@ def merge_shares(cells: list[CellShare]) -> ShareStatus:
         outlook=_merge_outlooks(cells, main.share.outlook),
         failure_streak=min(share.failure_streak for share in eligible_shares),
         unavailable_box_counts=sum((Counter(x.unavailable_box_counts) for x in shares), Counter()),
-        unavailable_boxes=_add_causes([share.unavailable_boxes for share in shares]),
+        unavailable_boxes=causes,
     )
 
 
@@ -63,6 +66,15 @@ def _add_causes(descriptions: list[str]) -> str:
         if cause:
             counts[cause] += int(count)
     return "; ".join(f"{count} {cause}" for cause, count in counts.most_common())
+
+
+def _replace_causes(reason: str, cell_causes: str, total_causes: str) -> str:
+    """An obstacle's description ends with its cell's causes, which total_causes include."""
+    clauses, cell_clauses = reason.split("; "), cell_causes.split("; ")
+    kept_clauses = [clause for clause in clauses if clause not in cell_clauses]
+    if not cell_causes or kept_clauses == clauses:
+        return reason
+    return "; ".join([*kept_clauses, total_causes])
 
 
 def _merge_outlooks(cells: list[CellShare], main: Outlook | None) -> Outlook | None:
