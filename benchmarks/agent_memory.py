@@ -6,19 +6,14 @@ memory of the agent and its trainer, less that with a tiny model, over the model
 
 import argparse
 import contextlib
-import os
-import subprocess
-import sys
-import tempfile
 import time
 from pathlib import Path
 
 import numpy as np
 import psutil
-import tomli_w
+from real_box import run_box
 
 from lomara.client import Client, TaskSpec
-from lomara.deployment.local import LocalCluster
 from lomara.trainer import Model, TaskContext, TrainResult
 
 TENSOR_COUNT = 10
@@ -63,29 +58,6 @@ def measure_peak_bytes(
     return peak_bytes
 
 
-def start_agent(directory: Path, token: str) -> subprocess.Popen[bytes]:
-    policy = {
-        "tenants": "all",
-        "capacity": {
-            "slot_count": 1,
-            "compute_units": 1,
-            "uplink_mbps": 9000,
-            "downlink_mbps": 9000,
-        },
-        "datasets": {"data": {"path": "."}},
-        "trainers": {
-            "noise": {
-                "entry": Path(__file__).stem,
-                "directory": str(Path(__file__).parent.resolve()),
-            }
-        },
-    }
-    (path := directory / "policy.toml").write_text(tomli_w.dumps(policy))
-    command = [sys.executable, "-m", "lomara", "agent", str(path), "--name", "box"]
-    environment = os.environ | {"LOMARA_TOKEN": token}
-    return subprocess.Popen(command, env=environment, stderr=subprocess.DEVNULL)
-
-
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--parameters", type=int, default=50_000_000)
@@ -95,15 +67,8 @@ def main() -> None:
     parser.add_argument("--private", action="store_true", help="with differential privacy")
     options = parser.parse_args()
     privacy = {"privacy": {"clip_norm": 1.0, "max_epsilon": 100.0}} if options.private else {}
-    with contextlib.ExitStack() as stack:
-        directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
-        cluster = stack.enter_context(LocalCluster.create(directory / "cluster", 1))
-        client = stack.enter_context(cluster.create_client(retry_seconds=60))
-        process = stack.enter_context(
-            start_agent(directory, client.admin.create_site_token("site").token)
-        )
-        stack.callback(process.terminate)
-        agent = psutil.Process(process.pid)
+    trainer = {"entry": Path(__file__).stem, "directory": str(Path(__file__).parent.resolve())}
+    with run_box(trainers={"noise": trainer}) as (client, agent, _):
         idle_bytes = measure_peak_bytes(client, agent, "tiny", 1000)
         for name in options.encodings:
             peak_bytes = measure_peak_bytes(

@@ -1,6 +1,8 @@
 """An agent that restarts during an upload resumes it, if its lease and its policy still hold."""
 
 import asyncio
+import os
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -154,3 +156,31 @@ async def test_killed_agent_trains_once_for_its_update(cluster, tmp_path):
 
         assert client.pull_model("task").to_numpy()["weight"].min() == 1
     assert path.with_name("calls").read_text() == "x"
+
+
+@pytest.mark.parametrize("size", [0, 100])
+async def test_record_truncated_by_a_power_loss_drops_its_update(
+    worker, tmp_path, bulk_requests, size
+):
+    path = install_trainer(tmp_path)
+    await stop_during_upload(worker, path, bulk_requests)
+    (record_path,) = list_leases(tmp_path)[0].glob("*.json")
+    os.truncate(record_path, size)
+
+    async with run_site(worker, path) as hello:
+        assert (hello.running, hello.uploaded, list_leases(tmp_path)) == ([], [], [])
+        assert (await run_lease(worker, "box:2")).outcome == "uploaded"
+
+
+@pytest.mark.parametrize(("encoding", "is_synced"), [("native", False), ("int8", True)])
+async def test_later_lease_syncs_only_for_a_residual(
+    worker, tmp_path, monkeypatch, encoding, is_synced
+):
+    worker.model = bytes(serialize_tensors({"weight": np.zeros(ELEMENT_COUNT, np.float32)}))
+    fields = {"task_ids": ("1000-a",), "encoding": encoding}
+    async with run_site(worker, install_trainer(tmp_path)):
+        await run_lease(worker, "box:1", base_versions=[1], **fields)
+        monkeypatch.setattr(os, "fsync", sync_file := mock.Mock(wraps=os.fsync))
+        release = await run_lease(worker, "box:2", base_versions=[2], **fields)
+
+    assert (release.outcome, sync_file.called) == ("uploaded", is_synced)

@@ -97,7 +97,7 @@ def _run_first_half(cluster: LocalCluster, client: Client, directory: Path) -> d
         }
         cluster.pause_node("node0")
         block_path.unlink()
-        wait_until(lambda: len(list(directory.glob("slow/*/leases/*/lease.json"))) == _JOB_COUNT)
+        wait_until(lambda: len(list(directory.glob("slow/*/leases/*/*lease.json"))) == _JOB_COUNT)
         for agent in agents:
             agent.kill()
     cluster.kill_nodes(["node0"])

@@ -31,6 +31,8 @@ _KILL_POLL_SECONDS = 0.05
 
 class ProcessEntry(NamedTuple):
     process_id: int
+    inode: int  # Of its directory in /proc. A later process with the same ID has another.
+    parent_id: int
     group_id: int
     is_zombie: bool
 
@@ -55,53 +57,107 @@ def _get_variable_name(index: int) -> str:
     return f"{_COMMAND_VARIABLE}{index or ''}"
 
 
-def list_descendants(root_id: int) -> list[ProcessEntry]:
-    """Return them with parents first. Those in the root's session are found after its death too."""
-    children: dict[int, list[ProcessEntry]] = {}
-    for process_id in map(int, filter(str.isdigit, os.listdir("/proc"))):
-        try:
-            with open(f"/proc/{process_id}/stat", "rb", buffering=0) as file:
-                state, *fields = file.read(512).rpartition(b")")[2].split(maxsplit=4)[:4]
-        except OSError:  # It has exited.
-            continue
-        parent_id, group_id, session_id = map(int, fields)
-        if process_id != root_id and group_id > 0:
-            entry = ProcessEntry(process_id, group_id, state == b"Z")
-            children.setdefault(root_id if session_id == root_id else parent_id, []).append(entry)
-    descendants = children.pop(root_id, [])
-    for entry in descendants:
-        descendants.extend(children.pop(entry.process_id, []))
-    return descendants
+class ProcessTree:
+    """The descendants of root_id. Those in the root's session are found after its death too.
+
+    Not every kernel lists a process's children, so a scan lists /proc. No process can enter the
+    tree from outside, so each unrelated one is read only once.
+    """
+
+    def __init__(self, root_id: int) -> None:
+        self._root_id = root_id
+        self._unrelated: set[tuple[int, int]] = set()  # Process IDs with their inodes.
+        self._descendants: list[ProcessEntry] = []  # Of the last scan.
+        self._is_stopped = False  # Then no descendant can have forked since the last scan.
+
+    def list_descendants(self) -> list[ProcessEntry]:
+        """Return them with parents first."""
+        if not self._is_stopped or not all(map(_is_unchanged, self._descendants)):
+            self._scan_processes()
+        return self._descendants
+
+    def kill_descendants(self) -> None:
+        self._is_stopped = False
+        self._signal_descendants(signal.SIGKILL)
+
+    def stop_descendants(self) -> None:
+        """A root that has yet to fork is stopped instead."""
+        os.killpg(self._root_id, signal.SIGSTOP)
+        self._signal_descendants(signal.SIGSTOP)
+        self._is_stopped = bool(self._descendants)
+        if self._descendants:
+            os.kill(self._root_id, signal.SIGCONT)
+
+    def continue_descendants(self) -> None:
+        entries = self.list_descendants()[::-1]
+        self._is_stopped = False
+        _signal_groups(self._root_id, entries, signal.SIGCONT)
+        for entry in entries:  # It may have changed its group while SIGSTOP was pending.
+            with contextlib.suppress(ProcessLookupError, PermissionError):
+                os.kill(entry.process_id, signal.SIGCONT)
+        os.killpg(self._root_id, signal.SIGCONT)
+
+    def pin_threads(self, cpus: list[int]) -> None:
+        _pin_threads(self._root_id, cpus)
+        for entry in self.list_descendants():
+            _pin_threads(entry.process_id, cpus)
+
+    def _signal_descendants(self, signal_number: signal.Signals) -> None:
+        """Send SIGSTOP or SIGKILL until a scan finds no new descendant."""
+        signalled = set(filter(_is_unchanged, self._descendants))
+        _signal_groups(
+            self._root_id, filter(signalled.__contains__, self._descendants), signal_number
+        )
+        for _ in range(_MAX_SCAN_COUNT):
+            self._scan_processes()
+            new_entries = [entry for entry in self._descendants if entry not in signalled]
+            if not _signal_groups(self._root_id, new_entries, signal_number):
+                break
+            signalled.update(new_entries)
+
+    def _scan_processes(self) -> None:
+        root_id = self._root_id
+        with os.scandir("/proc") as items:
+            processes = {(int(x.name), x.inode()) for x in items if x.name.isdigit()}
+        self._unrelated &= processes
+        children: dict[int, list[ProcessEntry]] = {}
+        for process_id, inode in sorted(processes - self._unrelated):
+            try:
+                with open(f"/proc/{process_id}/stat", "rb", buffering=0) as file:
+                    state, *fields = file.read(512).rpartition(b")")[2].split(maxsplit=4)[:4]
+            except OSError:  # It has exited.
+                continue
+            parent_id, group_id, session_id = map(int, fields)
+            if process_id != root_id and group_id >= 0:
+                entry = ProcessEntry(process_id, inode, parent_id, group_id, state == b"Z")
+                children.setdefault(root_id if session_id == root_id else parent_id, []).append(
+                    entry
+                )
+        self._descendants = [x for x in _pop_subtrees(children, [root_id]) if x.group_id > 0]
+        if children:
+            # A process whose parent exited during the scan is in neither set, and is read again.
+            parent_ids = [0, *(process_id for process_id, _ in self._unrelated)]
+            self._unrelated |= {
+                (x.process_id, x.inode) for x in _pop_subtrees(children, parent_ids)
+            }
 
 
-def signal_descendants(root_id: int, signal_number: signal.Signals) -> list[ProcessEntry]:
-    """Send SIGSTOP or SIGKILL until a scan finds no new descendant, and return that scan."""
-    signalled: set[ProcessEntry] = set()
-    for _ in range(_MAX_SCAN_COUNT):
-        descendants = list_descendants(root_id)
-        new_entries = [entry for entry in descendants if entry not in signalled]
-        if not _signal_groups(root_id, new_entries, signal_number):
-            break
-        signalled.update(new_entries)
-    return descendants
+def _pop_subtrees(
+    children: dict[int, list[ProcessEntry]], parent_ids: Iterable[int]
+) -> list[ProcessEntry]:
+    """Remove the descendants of parent_ids from `children`, and return them with parents first."""
+    entries = [entry for parent_id in parent_ids for entry in children.pop(parent_id, ())]
+    for entry in entries:
+        entries.extend(children.pop(entry.process_id, ()))
+    return entries
 
 
-def stop_process_tree(root_id: int) -> None:
-    """Stop the descendants. A root that has yet to fork is stopped instead."""
-    os.killpg(root_id, signal.SIGSTOP)
-    if signal_descendants(root_id, signal.SIGSTOP):
-        os.kill(root_id, signal.SIGCONT)
-
-
-def continue_process_tree(root_id: int) -> None:
-    _signal_groups(root_id, reversed(list_descendants(root_id)), signal.SIGCONT)
-    os.killpg(root_id, signal.SIGCONT)
-
-
-def pin_process_tree(root_id: int, cpus: list[int]) -> None:
-    _pin_threads(root_id, cpus)
-    for entry in list_descendants(root_id):
-        _pin_threads(entry.process_id, cpus)
+def _is_unchanged(entry: ProcessEntry) -> bool:
+    """Return whether entry.process_id still names the process that was scanned."""
+    try:
+        return os.stat(f"/proc/{entry.process_id}").st_ino == entry.inode
+    except OSError:
+        return False
 
 
 def continue_on_close(descriptor: int, process_id: int) -> None:
@@ -148,10 +204,10 @@ def _execute_command(directory: str, *command: str) -> NoReturn:
 
 
 def _kill_descendants() -> None:
-    deadline = time.monotonic() + _KILL_TIMEOUT_SECONDS
+    tree, deadline = ProcessTree(os.getpid()), time.monotonic() + _KILL_TIMEOUT_SECONDS
     with contextlib.suppress(ChildProcessError):  # No descendant is left.
         while time.monotonic() < deadline:
-            signal_descendants(os.getpid(), signal.SIGKILL)
+            tree.kill_descendants()
             while os.waitpid(-1, os.WNOHANG)[0]:
                 pass
             signal.sigtimedwait({signal.SIGCHLD}, _KILL_POLL_SECONDS)

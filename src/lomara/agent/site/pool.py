@@ -126,6 +126,8 @@ class TrainerPool:
         self._idle.append(process)
         if not process.request_count:
             process.task_directories.clear()  # It has seen nothing of any task.
+        if process.is_loaded:
+            process.set_cpus([])  # The scan that stops the tree also serves the next check.
         # Descendants end with the lease that started them, and the trainer may depend on them.
         if process.has_new_descendants():
             process.kill()

@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import json
 import os
-import signal
 import socket
 import subprocess
 import tempfile
@@ -24,15 +23,7 @@ from lomara.agent.training.messages import WorkReply, WorkRequest
 from lomara.agent.work import WorkError
 from lomara.runtime.concurrency import call_in_thread
 from lomara.runtime.files import delete_directory
-from lomara.runtime.process_trees import (
-    continue_on_close,
-    continue_process_tree,
-    create_subreaper_command,
-    list_descendants,
-    pin_process_tree,
-    signal_descendants,
-    stop_process_tree,
-)
+from lomara.runtime.process_trees import ProcessTree, continue_on_close, create_subreaper_command
 
 _THREAD_VARIABLES = ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS")
 _MAX_REPLY_BYTES = 16 << 20
@@ -114,6 +105,7 @@ class TrainerProcess:
                 log_file.write(f"{error}\n".encode())
                 raise WorkError(type(error).__name__) from error
             continue_on_close(child_link.fileno(), self._process.pid)
+        self._tree = ProcessTree(self._process.pid)
         self._is_killed = False
         self._has_load_failed = False
         self._is_stopped = False
@@ -194,7 +186,7 @@ class TrainerProcess:
         """Return the total of the tree. CPU time includes the descendants that were reaped."""
         cpu_seconds, memory_bytes = 0.0, 0
         # Parents come first, so a child that is reaped meanwhile is not counted twice.
-        descendant_ids = [entry.process_id for entry in list_descendants(self._process.pid)]
+        descendant_ids = [entry.process_id for entry in self._tree.list_descendants()]
         if self.is_alive:
             for process_id in (self._process.pid, *descendant_ids):
                 with contextlib.suppress(psutil.Error):
@@ -215,7 +207,7 @@ class TrainerProcess:
     def kill(self) -> None:
         # A subreaper that has exited with status 0 has left no descendant.
         if not self._is_killed and self._process.poll() != 0:
-            signal_descendants(self._process.pid, signal.SIGKILL)
+            self._tree.kill_descendants()
         self._is_killed = True
         self._parent_link.close()
         if self._exchange_directory is not None:
@@ -228,15 +220,18 @@ class TrainerProcess:
             await asyncio.sleep(_EXIT_POLL_SECONDS)
 
     def _signal_tree(self, is_stopped: bool) -> None:
-        (stop_process_tree if is_stopped else continue_process_tree)(self._process.pid)
+        if is_stopped:
+            self._tree.stop_descendants()
+        else:
+            self._tree.continue_descendants()
 
     def _pin_threads(self) -> None:
         self._pin_time = time.monotonic()
         if self.is_alive:
-            pin_process_tree(self._process.pid, self.cpus)
+            self._tree.pin_threads(self.cpus)
 
     def _list_process_ids(self) -> set[int]:
-        entries = list_descendants(self._process.pid) if self.is_alive else []
+        entries = self._tree.list_descendants() if self.is_alive else []
         return {entry.process_id for entry in entries if not entry.is_zombie}
 
     def _restart_load_timeout(self) -> None:

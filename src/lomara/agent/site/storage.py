@@ -28,6 +28,8 @@ from lomara.runtime.files import (
 logger = logging.getLogger(__name__)
 
 _RECORD_FILE_NAME = "lease.json"
+# A record that was written without fsync, so a power loss may leave any part of it.
+_UNSYNCED_RECORD_FILE_NAME = "unsynced-lease.json"
 _MAX_RESIDUAL_AGE_SECONDS = 7 * 86400
 
 _Upload = TypeVar("_Upload")
@@ -40,6 +42,17 @@ class _LeaseRecord(msgspec.Struct):
     upload: Any = None  # See saved_uploads.py.
 
 
+def _load_record(directory: Path) -> _LeaseRecord | None:
+    if (path := directory / _RECORD_FILE_NAME).exists():
+        return msgspec.json.decode(path.read_bytes(), type=_LeaseRecord)
+    if (path := directory / _UNSYNCED_RECORD_FILE_NAME).exists():
+        try:
+            return msgspec.json.decode(path.read_bytes(), type=_LeaseRecord)
+        except (msgspec.DecodeError, UnicodeDecodeError) as error:
+            logger.warning("dropped the update of the incomplete record %s: %s", path, error)
+    return None
+
+
 @dataclass(frozen=True)
 class LeaseFiles:
     """A lease's directory, which is kept until its update is answered."""
@@ -49,17 +62,25 @@ class LeaseFiles:
     residual_path: Path
 
     def mark_upload_start(self, upload: msgspec.Struct) -> None:
-        """From now on, a restarted agent resumes this update, or asks for its answer."""
+        """From now on, a restarted agent resumes this update, or asks for its answer.
+
+        After a power loss, only a residual needs the answer. The update's file is not synced.
+        """
         (self.directory / MODEL_FILE_NAME).unlink()
-        self.save_record(upload)
+        if (self.directory / RESIDUAL_FILE_NAME).exists():
+            self.save_record(upload)
+        else:
+            (self.directory / _UNSYNCED_RECORD_FILE_NAME).write_bytes(self._encode_record(upload))
 
     def save_record(self, upload: msgspec.Struct) -> None:
-        record = _LeaseRecord(self.lease, self.residual_path.name, upload=upload)
-        write_file_atomically(self.directory / _RECORD_FILE_NAME, msgspec.json.encode(record))
+        """Write a durable record, which replaces that of mark_upload_start."""
+        write_file_atomically(self.directory / _RECORD_FILE_NAME, self._encode_record(upload))
+
+    def _encode_record(self, upload: msgspec.Struct) -> bytes:
+        return msgspec.json.encode(_LeaseRecord(self.lease, self.residual_path.name, upload=upload))
 
     def load_upload(self, upload_type: type[_Upload]) -> _Upload | None:
-        content = (self.directory / _RECORD_FILE_NAME).read_bytes()
-        upload = msgspec.json.decode(content, type=_LeaseRecord).upload
+        upload = record.upload if (record := _load_record(self.directory)) else None
         return None if upload is None else msgspec.convert(upload, upload_type, str_keys=True)
 
     def close(self, is_acknowledged: bool) -> None:
@@ -129,8 +150,7 @@ class StateDirectory:
     def recover_leases(self, box_name: str) -> Iterator[LeaseFiles]:
         """Yield the updates that an earlier process began to upload, and delete other leases."""
         for directory in list(self._lease_root.iterdir()):
-            if (record_path := directory / _RECORD_FILE_NAME).exists():
-                record = msgspec.json.decode(record_path.read_bytes(), type=_LeaseRecord)
+            if record := _load_record(directory):
                 if parse_lease_id(record.lease)[0] == box_name:
                     residual_path = self._residual_root / record.residual_name
                     yield LeaseFiles(record.lease, directory, residual_path)

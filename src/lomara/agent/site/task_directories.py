@@ -11,7 +11,7 @@ import msgspec
 from lomara.agent.site.egress import find_last_update
 from lomara.protocol.box import Grant
 from lomara.protocol.identifiers import FIRST_HISTORY_ID, get_submission_wall_time
-from lomara.runtime.files import delete_directory, grant_owner_access, write_file_atomically
+from lomara.runtime.files import delete_directory, grant_owner_access, write_file_if_changed
 
 # Format 1 has one record, inside the task's directory, where a trainer can delete it.
 _FORMAT_1_FILE_NAME = ".lomara-task.json"
@@ -22,7 +22,7 @@ class _TaskRecord(msgspec.Struct):
     tenants: set[str]  # The task's tenant is one of these.
     base_version: int
     task_id: str | None = None  # None until both the agent and the cluster know task IDs.
-    wall_time: float = 0.0  # Of its last lease.
+    wall_time: float = 0.0  # Of the lease that set base_version.
     generation: int = 1  # Counts the tasks of one name.
     # Whether the trainer's files are in the subdirectory `bundle`. None: no lease has decided it.
     uses_subdirectory: bool | None = None
@@ -52,8 +52,11 @@ class TaskDirectories:
         records = self._load_records(name)
         if record := _find_record(records, current, grant.history_id):
             record.tenants &= current.tenants
+            # A task ID identifies the task, so its record needs no write for each lease.
+            # It must only tell version 0 of a later task, in a grant without IDs, from this one.
+            if task_id is None or record.task_id is None or not record.base_version:
+                record.base_version, record.wall_time = current.base_version, current.wall_time
             record.task_id = record.task_id if task_id is None else task_id
-            record.base_version, record.wall_time = current.base_version, current.wall_time
         else:
             record = current
             record.generation = records[-1].generation + 1 if records else 1
@@ -69,7 +72,7 @@ class TaskDirectories:
         for root in (self.root, self.record_root):
             root.mkdir(mode=0o700, exist_ok=True)
         content = msgspec.json.encode(_RecordFile(records[ended_count:]))
-        write_file_atomically(self.record_root / f"{name}.json", content)
+        write_file_if_changed(self.record_root / f"{name}.json", content)
         for ended_record in records[:ended_count]:
             delete_directory(self._get_path(name, ended_record))
         if record.uses_subdirectory:

@@ -19,7 +19,7 @@ from lomara.agent.training.execution import Execution, get_error_type
 from lomara.agent.training.loading import is_forked_child, load_trainer
 from lomara.agent.training.messages import WorkReply, WorkRequest
 from lomara.agent.training.sources import ImportRecorder
-from lomara.runtime.process_trees import list_descendants, signal_descendants
+from lomara.runtime.process_trees import ProcessTree
 
 
 def _read_requests(channel: socket.socket, requests: queue.SimpleQueue[bytes]) -> None:
@@ -28,7 +28,7 @@ def _read_requests(channel: socket.socket, requests: queue.SimpleQueue[bytes]) -
         for line in channel.makefile("rb"):
             requests.put(line)
     finally:
-        signal_descendants(os.getpid(), signal.SIGKILL)
+        ProcessTree(os.getpid()).kill_descendants()
         os.killpg(0, signal.SIGKILL)
 
 
@@ -61,7 +61,7 @@ def main() -> None:
             raise
         _send_reply(channel, _report_error(error), imports)
         return
-    if any(not entry.is_zombie for entry in list_descendants(os.getpid())):
+    if any(not entry.is_zombie for entry in ProcessTree(os.getpid()).list_descendants()):
         # A process that the import has started outlives leases, with the modules that it loads.
         imports.record_importable_modules()
     reply = WorkReply()
