@@ -30,7 +30,10 @@ def find_refusal(
 def exceeds_capacity(capacity: Capacity, slices: Iterable[tuple[Grant, float]]) -> bool:
     """`slices` has each lease's uplink in Mbps, which is 0 if the lease is suspended."""
     slot_count, compute_units, uplink_mbps, suspended_count = 0, 0.0, 0.0, 0
+    memory_mb = gpus = 0
     for grant, slice_mbps in slices:
+        memory_mb += grant.memory_mb  # A suspended lease keeps its memory and its GPUs.
+        gpus += grant.gpus
         if slice_mbps > 0:
             slot_count += grant.slot_count
             compute_units += grant.compute_units
@@ -42,4 +45,6 @@ def exceeds_capacity(capacity: Capacity, slices: Iterable[tuple[Grant, float]]) 
         or compute_units > capacity.compute_units * (1 + _CAPACITY_TOLERANCE)
         or uplink_mbps > capacity.uplink_mbps * (1 + _CAPACITY_TOLERANCE)
         or suspended_count > capacity.max_suspended_leases
+        or memory_mb > capacity.memory_mb
+        or gpus > capacity.gpus
     )

@@ -44,6 +44,8 @@ def create_grant(
         quantization=terms.quantization,
         slot_count=lease.slot_count,
         compute_units=lease.compute_units,
+        memory_mb=lease.memory_mb,
+        gpus=lease.gpus,
         uplink_mbps=lease.uplink_mbps,
         timeout_seconds=max(0.0, lease.deadline - cluster_time),
         train_seconds=ticket.train_seconds,

@@ -31,6 +31,7 @@ from lomara.protocol.limits import NormExcess
 from lomara.protocol.link import MemberWeight, WorkerInfo
 from lomara.protocol.patches import INITIAL_PATCH_COUNT
 from lomara.protocol.quantization import Quantization, QuantizedRounds
+from lomara.protocol.resources import Resources
 from lomara.protocol.site_api import SiteRules
 from lomara.protocol.tasks import Member, ModelInfo, TaskSpec, TaskStatus
 from lomara.protocol.values import Record
@@ -89,6 +90,8 @@ class Lease(Record):
     quantization: Quantization | None = None  # Its cap is upload_bytes.
     predecessor_id: str = ""  # The lease behind which it is or was queued.
     successor_id: str = ""  # The lease that is queued behind it now.
+    memory_mb: int = 0
+    gpus: int = 0
     work_bounds: WorkBounds | None = None  # None: it is not elastic.
     is_work_changed: bool = False  # Its work_fraction is not that of its grant.
 
@@ -103,6 +106,10 @@ class Lease(Record):
             self.result_state = states.RESULT_TRANSITIONS[self.result_state][event]
         except KeyError:
             raise states.InvalidTransitionError(self.id, self.result_state, event) from None
+
+    @property
+    def resources(self) -> Resources:
+        return Resources(self.memory_mb, self.gpus)
 
     @property
     def holding(self) -> bool:

@@ -10,13 +10,13 @@ from lomara.leadership.availability import FAILING, count_unavailable_boxes, des
 from lomara.leadership.feasibility import find_obstacle
 from lomara.leadership.share_estimation import get_outlook, is_limited_by_failures
 from lomara.protocol.api import ShareStatus
+from lomara.protocol.resources import RESOURCE_NAMES
 from lomara.scheduling import policy
 from lomara.scheduling.jobs import JobState
 from lomara.scheduling.lag import count_spare_slots, get_slot_demand
 from lomara.scheduling.ledger import WINDOW_SECONDS
 from lomara.scheduling.scheduler import Scheduler
 
-RESOURCE_NAMES = ("slots", "compute", "uplink")
 FAILURE_STREAK = 3
 # A job is failing if this many boxes have failed for each other box that holds one of its leases.
 FAILED_BOX_RATIO = 5

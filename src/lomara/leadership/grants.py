@@ -179,6 +179,7 @@ class GrantWriter:
                     work_bounds=lease.work_bounds,
                 )
             )
+            order.leases[-1].memory_mb, order.leases[-1].gpus = lease.memory_mb, lease.gpus
             if is_queued:
                 order.leases[-1].follows = lease.predecessor_id
                 order.leases[-1].start_deadline = lease.start_time + MAX_QUEUED_SECONDS

@@ -10,6 +10,7 @@ from msgspec import Meta, Struct
 
 from lomara.protocol.errors import ErrorCode
 from lomara.protocol.quantization import Quantization
+from lomara.protocol.resources import GpuCount, MemoryMb, Resources
 from lomara.protocol.tasks import (
     BUNDLE_PREFIX,
     Encoding,
@@ -100,6 +101,13 @@ class Capacity(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=Tr
     withdrawals: Annotated[tuple[WithdrawalKey, ...], Meta(max_length=256)] = ()
     features: Names = ()
     privacy: PrivacyRules | None = None
+    # For all leases together, suspended ones included.
+    memory_mb: MemoryMb = 0
+    gpus: GpuCount = 0
+
+    @property
+    def resources(self) -> Resources:
+        return Resources(self.memory_mb, self.gpus)
 
 
 class SiteGateways(Struct, frozen=True):
@@ -258,6 +266,12 @@ class Grant(Message, tag="grant"):
     start_timeout_seconds: float = 0.0  # From receipt of a queued grant to its latest start.
     # The lease is elastic: its work may change within these, and its update is normalized for it.
     work_bounds: WorkBounds | None = None
+    memory_mb: int = 0
+    gpus: int = 0
+
+    @property
+    def resources(self) -> Resources:
+        return Resources(self.memory_mb, self.gpus)
 
     @property
     def bundle(self) -> str | None:

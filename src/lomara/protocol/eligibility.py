@@ -60,6 +60,10 @@ def find_unmet_condition(capacity: Capacity, spec: TaskSpec) -> str | None:
         return 'their agent is too old for encoding = "quantized"'
     if spec.frozen_tensors and FROZEN_TENSORS_FEATURE not in capacity.features:
         return "their agent is too old for `frozen_tensors`"
+    if spec.gpus > capacity.gpus:
+        return f"they declare fewer than gpus={spec.gpus}"
+    if spec.memory_mb > capacity.memory_mb:
+        return f"they declare less than memory_mb={spec.memory_mb}"
     return None
 
 

@@ -359,6 +359,8 @@ class LeaseOrder(Record):
     max_extension_seconds: float = 0.0
     follows: str | None = None  # The predecessor of a queued lease.
     start_deadline: float = 0.0  # Of a queued lease, in cluster time.
+    memory_mb: int = 0
+    gpus: int = 0
     work_bounds: WorkBounds | None = None
 
 

@@ -10,6 +10,7 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct, field
 
 from lomara.protocol.limits import DEFAULT_MAX_NORM_RATIO
+from lomara.protocol.resources import GpuCount, MemoryMb, Resources
 from lomara.protocol.values import (
     BundleDigest,
     Name,
@@ -110,6 +111,9 @@ class TaskSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     bits_per_parameter: Annotated[float, Meta(ge=0.01, le=16)] | None = None
     # fnmatch patterns of the tensors that no trainer changes. One with `!` makes an exception.
     frozen_tensors: tuple[str, ...] = ()
+    # What each lease reserves on its box. Only a box that declares as much can run the task.
+    memory_mb: MemoryMb = 0
+    gpus: GpuCount = 0
 
     def __post_init__(self) -> None:
         if self.bits_per_parameter is not None and self.encoding != "quantized":
@@ -147,6 +151,10 @@ class TaskSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
                 )
         if privacy.noise_multiplier is None and self.max_versions is None:
             raise ValueError("missing key `privacy.noise_multiplier`: expected it or max_versions")
+
+    @property
+    def resources(self) -> Resources:
+        return Resources(self.memory_mb, self.gpus)
 
     @property
     def is_best_maximal(self) -> bool:

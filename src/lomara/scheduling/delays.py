@@ -9,6 +9,7 @@ from typing import NamedTuple
 import numpy as np
 
 from lomara.core.commands import DelayRound
+from lomara.core.leases.resources import has_free_resources
 from lomara.core.rounds.sealing import MAX_ROUND_FACTOR, iterate_last_round_leases
 from lomara.core.state import ClusterState
 from lomara.scheduling import policy
@@ -263,6 +264,8 @@ def _estimate_late_lease(box: BoxState, job: JobState, now: float) -> float | No
     if not box.is_available(job) or job.job.name in box.failures:
         return None
     if job.compute_units > box.box.free_compute_units + 1e-9 or not is_eligible(box, job):
+        return None
+    if not has_free_resources(box.box, job.resources):
         return None
     seconds = estimate_shared_seconds(box, job)
     return seconds if now + seconds * policy.TIME_MARGIN > job.finish_time else None

@@ -7,6 +7,7 @@ from operator import attrgetter
 import numpy as np
 
 from lomara.core.commands import ChangeSlices, DelayRound, GrantLease, PreemptLease
+from lomara.core.leases.resources import get_reserved_resources
 from lomara.core.state import CAPACITY_TOLERANCE, ClusterState
 from lomara.scheduling import policy
 from lomara.scheduling.displacement import Displacement, get_value, is_excess
@@ -226,6 +227,8 @@ def _get_capacity(box: BoxState) -> Packing | None:
     capacity = box.capacity
     compute_units, uplink_mbps = capacity.compute_units * _SLACK, capacity.uplink_mbps * _SLACK
     empty = Packing(capacity.slot_count, compute_units, uplink_mbps, [])
+    if capacity.memory_mb or capacity.gpus:
+        empty.resources = capacity.resources
     queued_slot_count = 0
     for lease in box.box.leases.values():
         if lease.successor_id:
@@ -233,6 +236,7 @@ def _get_capacity(box: BoxState) -> Packing | None:
             queued_slot_count += max(lease.slot_count, successor.slot_count)
             empty.compute_units -= max(lease.compute_units, successor.compute_units)
             empty.uplink_mbps -= max(lease.uplink_mbps, successor.uplink_mbps)
+            empty.reserve_resources(get_reserved_resources(box.box, lease))
         elif lease.id not in box.leases and lease.capacity_state in (
             "stopped",
             "stopped_suspended",
@@ -243,6 +247,7 @@ def _get_capacity(box: BoxState) -> Packing | None:
             empty.slot_count -= lease.slot_count
             empty.compute_units -= lease.compute_units
             empty.uplink_mbps -= lease.uplink_mbps
+            empty.reserve_resources(lease.resources)
     if queued_slot_count:  # A slice that is too large could otherwise pass along a chain forever.
         empty.slot_count -= queued_slot_count
         fraction = 1 - queued_slot_count / capacity.slot_count
@@ -276,6 +281,7 @@ def _pack_held_leases(
             if not packing.add(work):
                 work.value /= math.sqrt(policy.RUNNING_FACTOR)
                 waiting.append(work)
+                packing.reserve_resources(work.resources)
     return packing, running + suspended, waiting
 
 

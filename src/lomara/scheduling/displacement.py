@@ -162,6 +162,7 @@ class Displacement(Struct):
             is_harmless = own_seconds <= max(ends) or len(empty.fill((challenger, work)).works) == 2
             can_yield = slack > seconds and self.box.capacity.max_suspended_leases
             is_worthy = work.value * work.slot_count * policy.RUNNING_FACTOR / 2 > value
+            can_yield = can_yield and empty.has_resources_for((challenger, work))
             is_allowed = can_yield or is_worthy or challenger.job.projected_lag <= 0
             if work.held or is_harmless or (challenger.held is None and is_allowed):
                 works.append(work)

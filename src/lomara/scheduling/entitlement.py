@@ -5,7 +5,8 @@ assigns each class's time to configurations: the sets of slices that fit on one 
 """
 
 from collections import Counter
-from collections.abc import Generator, Sequence
+from collections.abc import Generator, Mapping, Sequence
+from operator import sub
 
 import numpy as np
 from numpy.typing import NDArray
@@ -27,7 +28,8 @@ _UPLINK_STEP = 1 / 48
 # A model of CPU time, as in max_min.
 _SECONDS_PER_VARIABLE = 3e-6
 
-Shape = tuple[int, float, float]  # Slots, compute units, and the fraction of the box's uplink.
+# Slots, compute units, the fraction of the box's uplink, memory_mb and gpus.
+Shape = tuple[float, ...]
 
 
 def compute_entitlements(
@@ -79,19 +81,23 @@ def compute_entitlements(
         for index, job in enumerate(jobs)
         if job.spec.max_leases
     }
+    box_resources, job_resources = fleet.get_resources(), [job.spec.resources for job in jobs]
     for row, class_index in enumerate(sampled.tolist()):
         shapes = {
             index: (
                 int(slot_counts[row, index]),
                 jobs[index].spec.compute_units,
                 float(uplink_fractions[row, index]),
+                *job_resources[index],
             )
             for index in np.flatnonzero(lease_counts[row] * maximums).tolist()
         }
         box = first_boxes[class_index]
-        capacity = (int(fleet.slot_counts[box]), float(fleet.compute_units[box]), 1.0)
+        capacity: Shape = (int(fleet.slot_counts[box]), float(fleet.compute_units[box]), 1.0)
+        capacity += tuple(box_resources[box].tolist())
         variable_count = len(polytope.starts)
-        usage = _add_class(polytope, sizes[class_index] * scales[class_index], capacity, shapes)
+        class_size = sizes[class_index] * scales[class_index]
+        usage = _add_class(polytope, class_size, capacity, shapes)
         for index, coefficients in usage.items():
             coefficients[index] = shapes[index][0]
             if index in limit_rows:
@@ -129,28 +135,32 @@ def _calibrate_sample(
 
 
 def _add_class(
-    polytope: Polytope, box_count: float, capacity: Shape, shapes: dict[int, Shape]
+    polytope: Polytope, box_count: float, capacity: Shape, shapes: Mapping[int, Shape]
 ) -> dict[int, dict[int, float]]:
     """Add the class's capacity rows, and return the coefficients of one lease of each job."""
-    slot_count, compute_units, _ = capacity
+    slot_count = int(capacity[0])
     unshared = [shape for shape in shapes.values() if shape[0] < slot_count]
-    binds_compute, binds_uplink = (
-        sum(sorted(shape[resource] for shape in unshared)[-slot_count:]) > limit
-        for resource, limit in ((1, compute_units), (2, 1.0))
+    binds_compute, binds_uplink, binds_memory, binds_gpus = (
+        sum(sorted(shape[resource] for shape in unshared)[-slot_count:]) > capacity[resource]
+        for resource in range(1, len(capacity))
     )
     shapes = {
         index: (
             slots,
             compute * binds_compute,
             min(1.0, round(uplink / _UPLINK_STEP) * _UPLINK_STEP) * binds_uplink,
+            memory_mb * binds_memory,
+            gpus * binds_gpus,
         )
-        for index, (slots, compute, uplink) in shapes.items()
+        for index, (slots, compute, uplink, memory_mb, gpus) in shapes.items()
     }
-    multiplicities = Counter(shapes.values())
+    multiplicities: Counter[Shape] = Counter(shapes.values())
     configurations = _list_configurations(capacity, list(multiplicities.items()))
     if configurations is None:
-        rows = [polytope.add_row(box_count * limit) for limit in capacity]
-        return {index: dict(zip(rows, shape, strict=True)) for index, shape in shapes.items()}
+        rows = {i: polytope.add_row(box_count * limit) for i, limit in enumerate(capacity) if limit}
+        return {
+            index: {row: shape[i] for i, row in rows.items()} for index, shape in shapes.items()
+        }
     time_row = polytope.add_row(box_count)
     shape_rows = {shape: polytope.add_row(0.0) for shape in multiplicities}
     # A job has one lease on a box, even if the configuration there has two slices of its shape.
@@ -173,12 +183,12 @@ def _list_configurations(
     """Return every combination of shapes that fits, or None if there are too many."""
     slack = 1 + CAPACITY_TOLERANCE
     partial: list[tuple[Shape, list[tuple[Shape, int]]]] = [
-        ((capacity[0], capacity[1] * slack, capacity[2] * slack), [])
+        ((capacity[0], capacity[1] * slack, capacity[2] * slack, *capacity[3:]), [])
     ]
     for shape, limit in multiplicities:
         for free, chosen in list(partial):
             for count in range(1, limit + 1):
-                free = (free[0] - shape[0], free[1] - shape[1], free[2] - shape[2])
+                free = tuple(map(sub, free, shape))
                 if min(free) < 0:
                     break
                 partial.append((free, [*chosen, (shape, count)]))

@@ -34,6 +34,7 @@ def create_evaluation_offers(
             is_allowed = can_evaluate(state.tasks[pending.task], box.box)
             if is_allowed and not _is_training_first(box, job, pending, now):
                 offers.append(_create_evaluation_offer(box, job, pending, now))
+                offers[-1].offered_resources = state.tasks[pending.task].spec.resources
     return sorted(offers, key=attrgetter("value"))
 
 

@@ -41,6 +41,7 @@ class JobState:
         sizes = (download_bytes, job.expected_upload_bytes)
         self.requirements = Requirements(spec, job.tenants, job.tasks, *sizes)
         self.compute_units = spec.compute_units
+        self.resources = spec.resources
         self.declared_uplink = spec.uplink_mbps or 0.0
         self.download_megabits = download_bytes * MEGABITS_PER_BYTE  # The mean over leases.
         self.downloads = DownloadEstimates(job)

@@ -16,15 +16,24 @@ from lomara.scheduling.ledger import WINDOW_SECONDS
 FLOOR_PRIORITY = math.exp(policy.FLOOR_LAG_SECONDS / policy.LAG_SCALE_SECONDS)
 
 
-def get_slot_demand(job: JobState) -> tuple[float, float, float]:
-    """Return the slots, compute and uplink that the job holds for each of its slots."""
+def get_slot_demand(job: JobState) -> tuple[float, ...]:
+    """Return how much of each of RESOURCE_NAMES the job holds for each of its slots."""
     uplink_mbps = max(job.uplink_mbps, 0.0) / max(job.ledger.slot_count, 1.0)
-    return 1.0, job.compute_units / job.supply.slots_per_lease, uplink_mbps
+    slot_count, (memory_mb, gpus) = job.supply.slots_per_lease, job.resources
+    return (
+        1.0,
+        job.compute_units / slot_count,
+        uplink_mbps,
+        memory_mb / slot_count,
+        gpus / slot_count,
+    )
 
 
 def apply_drf(jobs: Sequence[JobState], claims: Sequence[Claim], capacity: FloatArray) -> None:
     """Divide what the jobs' least targets leave of `capacity`, and weigh their uplink slices."""
-    demands = np.array([get_slot_demand(job) for job in jobs])
+    is_declared = capacity > 0  # A job that needs an undeclared resource has no eligible box.
+    demands = np.array([get_slot_demand(job) for job in jobs])[:, is_declared]
+    capacity = capacity[is_declared]
     entitled = np.array([job.ledger.entitled_slot_count for job in jobs])
     # A job that cannot publish uses each box only once, and leaves its part to the others.
     can_publish = np.array([job.is_pending and job.can_publish for job in jobs])
@@ -33,7 +42,7 @@ def apply_drf(jobs: Sequence[JobState], claims: Sequence[Claim], capacity: Float
     allocations = compute_drf_allocation(capacity, demands, claims, minimums, maximums)
     # A tenant's slots follow its weight, so `ratio` follows its dominant share over its weight.
     tenants = {claim.consumer: claim.tenant for claim in claims}
-    shares: defaultdict[str, FloatArray] = defaultdict(lambda: np.full(3, 1e-12))
+    shares: defaultdict[str, FloatArray] = defaultdict(lambda: np.full(len(capacity), 1e-12))
     for index, tenant in tenants.items():
         shares[tenant] += entitled[index] * demands[index] / capacity
     for index, job in enumerate(jobs):

@@ -7,6 +7,7 @@ from operator import attrgetter
 
 from msgspec import Struct
 
+from lomara.protocol.resources import Resources, sum_resources
 from lomara.scheduling import policy
 from lomara.scheduling.fleet import BoxState
 from lomara.scheduling.work import Work, compute_least_uplink
@@ -20,6 +21,7 @@ class Packing(Struct, gc=False):
     uplink_mbps: float
     works: list[Work]
     value: float = 0.0
+    resources: Resources | None = None  # None: the box declares none, so no lease has any.
 
     def add(self, work: Work) -> bool:
         """Add the work if it fits, and return whether it did."""
@@ -30,6 +32,10 @@ class Packing(Struct, gc=False):
         compute_units = compute_units or work.job.compute_units
         if compute_units > self.compute_units:
             return False
+        if self.resources:
+            if not self.resources.covers(work.resources):
+                return False
+            self.reserve_resources(work.resources)
         self.slot_count -= work.slot_count
         self.compute_units -= compute_units
         self.uplink_mbps -= work.least_uplink
@@ -37,9 +43,21 @@ class Packing(Struct, gc=False):
         self.works.append(work)
         return True
 
+    def reserve_resources(self, resources: Resources) -> None:
+        """Take the memory and the GPUs of a lease, which keeps them while it is suspended."""
+        if self.resources:
+            self.resources = self.resources.subtract(resources)
+
+    def has_resources_for(self, works: Iterable[Work]) -> bool:
+        return not self.resources or self.resources.covers(
+            sum_resources(w.resources for w in works)
+        )
+
     def fill(self, works: Iterable[Work]) -> "Packing":
         """Return this empty packing's copy with each of the works that fits, in their order."""
-        packing = Packing(self.slot_count, self.compute_units, self.uplink_mbps, [])
+        packing = Packing(
+            self.slot_count, self.compute_units, self.uplink_mbps, [], 0.0, self.resources
+        )
         for work in works:
             if packing.slot_count and work not in packing.works:
                 packing.add(work)
@@ -92,6 +110,8 @@ def can_wait(
     They must meet their deadlines even if their uploads take `margin` times as long.
     """
     room, factor = box.capacity.max_suspended_leases, policy.ESTIMATE_TOLERANCE
+    if not empty.has_resources_for(works + waiting):
+        return False
     # An early seal may revoke a suspended lease, which only a job without a lag can spare.
     if len(waiting) > room or any(
         w.job.may_seal_early and w.job.projected_lag > 0 for w in waiting

@@ -6,6 +6,7 @@ from typing import Protocol
 import numpy as np
 
 from lomara.core.state import ClusterState
+from lomara.protocol.resources import RESOURCE_NAMES
 from lomara.scheduling import drf, policy
 from lomara.scheduling.drf import Claim, FloatArray
 from lomara.scheduling.entitlement import compute_entitlements
@@ -60,7 +61,7 @@ class Planner:
     ) -> None:
         self._state, self._fleet, self._report_error = state, fleet, report_error
         self.supply_table = SupplyTable(fleet.take_snapshot())
-        self.capacity: FloatArray = np.zeros(3)  # Online slots, compute and uplink.
+        self.capacity: FloatArray = np.zeros(len(RESOURCE_NAMES))  # Of the online boxes.
         self.slot_counts: dict[str, float] = {}  # By task, for the supply table's fleet.
         self.has_entitlements = False  # For the present jobs.
         self.has_changes = False  # The entitlements have changed since the caller reset this.
@@ -145,7 +146,9 @@ class Planner:
             if item not in table.supplies:
                 table.add_job(item)
                 yield estimate_pass_seconds(len(fleet.uplinks))
-        resources = np.array([fleet.slot_counts, fleet.compute_units, fleet.uplinks])
+        resources = np.array(
+            [fleet.slot_counts, fleet.compute_units, fleet.uplinks, *fleet.get_resources().T]
+        )
         self.capacity = np.sum(resources * fleet.get_weights(), axis=1)
         for job in jobs:
             job.supply = table.supplies[job.requirements]

@@ -7,6 +7,7 @@ from operator import attrgetter
 
 import numpy as np
 
+from lomara.core.leases.resources import has_free_resources
 from lomara.scheduling import policy
 from lomara.scheduling.fleet import BoxState, Fleet
 from lomara.scheduling.jobs import JobState
@@ -100,7 +101,12 @@ class BoxQueue:
             if box.is_idle:
                 idle.append(box)
                 free = box.box.free_compute_units + 1e-9
-                if any(job.compute_units <= free and box.is_available(job) for job in jobs):
+                if any(
+                    job.compute_units <= free
+                    and box.is_available(job)
+                    and has_free_resources(box.box, job.resources)
+                    for job in jobs
+                ):
                     self._ready.append(box)
         for job in jobs:
             left_count = min(job.search_count, idle_count) if job.search_count > 0 else idle_count

@@ -27,6 +27,11 @@ class FleetSnapshot:
     downlinks: FloatArray
     weights: FloatArray | None = None  # In a sample: the boxes that each one stands for.
 
+    def get_resources(self) -> FloatArray:
+        """Return each box's memory_mb and gpus, by [box, resource]."""
+        by_group = np.array([group.resources for group in self.groups], dtype=float)
+        return by_group.reshape(-1, 2)[self.group_indices]
+
     def get_weights(self) -> FloatArray:
         return np.ones(len(self.uplinks)) if self.weights is None else self.weights
 

@@ -212,7 +212,7 @@ class Scheduler(SchedulingObserver):
             self._exposure_seconds += elapsed * job.ledger.slot_count
         if is_sample_due := now >= self._next_sample_time:
             self._record_samples(now)
-        is_plan_due = (is_sample_due or planner.has_changes) and jobs and planner.capacity.all()
+        is_plan_due = (is_sample_due or planner.has_changes) and jobs and planner.capacity.any()
         if is_plan_due:
             claims = list_claims(self.state, [job.job.tasks for job in jobs])
             lag.apply_drf(jobs, claims, planner.capacity)

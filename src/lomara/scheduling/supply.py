@@ -81,6 +81,9 @@ class SupplyTable:
         compute_indices = np.unique(fleet.compute_units, return_inverse=True)[1]
         keys = self._hash_values(fleet.slot_counts) + self._hash_values(compute_indices)
         keys += self._hash_values((uplink_bins + 1) * (uplink_demands > fleet.uplinks))
+        for index, amounts in enumerate(fleet.get_resources().T):
+            if any(job.spec.resources[index] for job in self.supplies):
+                keys += self._hash_values(amounts)
         return self._keys + keys
 
     def _hash_values(self, values: NDArray[np.generic]) -> NDArray[np.uint64]:

@@ -7,6 +7,7 @@ from msgspec import Struct
 from lomara.core.evaluations.state import VersionKey
 from lomara.core.leases.lifecycle import get_base_version
 from lomara.core.rounds.sealing import MAX_ROUND_FACTOR
+from lomara.protocol.resources import Resources
 from lomara.scheduling import policy
 from lomara.scheduling.estimates import (
     count_megabits,
@@ -31,6 +32,13 @@ class Work(Struct, gc=False, eq=False):
     work_fraction: float = 1.0
     evaluation: VersionKey | None = None  # What an offer evaluates. None: it trains.
     compute_units: float | None = None  # Of an offer. None: those of its job.
+    offered_resources: Resources | None = None  # Likewise.
+
+    @property
+    def resources(self) -> Resources:
+        if self.held:
+            return self.held.lease.resources
+        return self.offered_resources or self.job.resources
 
     def estimate_seconds(self, uplink_mbps: float) -> float:
         """`uplink_mbps` applies unless the slice is fixed."""

@@ -74,6 +74,8 @@ class SimulatedBox(Struct, frozen=True, gc=False):
             capacity.datasets,
             capacity.max_suspended_leases,
             capacity.borrows_uplink,
+            memory_mb=capacity.memory_mb,
+            gpus=capacity.gpus,
         )
 
 
@@ -90,6 +92,8 @@ class Population:
         )
         self.slot_counts = np.array([c.slot_count for c in fleet.classes])[class_indexes]
         self.compute_units = np.array([c.compute_units for c in fleet.classes])[class_indexes]
+        self.memory_mb = np.array([c.memory_mb for c in fleet.classes])[class_indexes]
+        self.gpu_counts = np.array([c.gpus for c in fleet.classes])[class_indexes]
         self.max_suspended_counts = np.array(
             [
                 c.slot_count if c.max_suspended_leases is None else c.max_suspended_leases
@@ -168,6 +172,8 @@ class Population:
             capacity=Capacity(
                 slot_count=int(self.slot_counts[index]),
                 compute_units=float(self.compute_units[index]),
+                memory_mb=int(self.memory_mb[index]),
+                gpus=int(self.gpu_counts[index]),
                 uplink_mbps=float(self.uplink_mbps[index]),
                 downlink_mbps=float(self.downlink_mbps[index]),
                 datasets=tuple(name for name, mask in self.dataset_masks.items() if mask[index]),

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from lomara.protocol.box import SuspendedCount
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.quantization import choose_default_rate
+from lomara.protocol.resources import GpuCount, MemoryMb
 from lomara.protocol.tasks import MAX_WORK_FRACTION, Encoding, TaskSpec
 from lomara.protocol.values import (
     Name,
@@ -67,6 +68,8 @@ class BoxClass(Table, frozen=True):
     uplink_mbps: Range
     downlink_mbps: Range
     max_suspended_leases: SuspendedCount | None = None  # None: slot_count.
+    memory_mb: MemoryMb = 0
+    gpus: GpuCount = 0
 
 
 class Fleet(Table, frozen=True):
@@ -132,6 +135,8 @@ class WorkloadTask(Table, frozen=True):
     max_work_fraction: Annotated[float, Meta(ge=1, le=MAX_WORK_FRACTION)] = 1.0
     encoding: Encoding = "native"
     bits_per_parameter: Annotated[float, Meta(ge=0.01, le=16)] | None = None
+    memory_mb: MemoryMb = 0
+    gpus: GpuCount = 0
 
     @property
     def update_bytes(self) -> int:
@@ -311,6 +316,8 @@ def create_task_spec(workload: Workload, task: WorkloadTask) -> TaskSpec:
         min_updates=task.min_updates,
         weight=task.weight,
         compute_units=task.compute_units,
+        memory_mb=task.memory_mb,
+        gpus=task.gpus,
         uplink_mbps=task.uplink_mbps,
         max_staleness=task.max_staleness,
         max_leases=task.max_leases,

@@ -88,6 +88,8 @@ def _list_demands(
                 task.mean_upload_mb,
                 task.mean_download_mb,
                 task.compute_units,
+                task.memory_mb,
+                task.gpus,
                 task.uplink_mbps,
                 task.max_leases,
             ),
@@ -105,7 +107,7 @@ def _partition_boxes(
     uplinks = eligibility.uplink_mbps
     uplink_bins = np.log(uplinks / uplinks.min()) // math.log(_UPLINK_BIN_RATIO)
     columns = [eligibility.slot_counts, eligibility.compute_units, eligibility.is_slow, is_borrower]
-    columns.append(uplink_bins)
+    columns += [uplink_bins, *eligibility.reserved_fractions.max(2, initial=0)]
     slot_columns: dict[bytes, IntArray] = {}
     eligibility_columns: dict[bytes, IntArray] = {}
     slots_per_box: defaultdict[bytes, float] = defaultdict(float)  # Entitled, by those keys.
@@ -147,7 +149,8 @@ class _Program:
         self._hazard = max(1e-12, dropout_count / max(1.0, online_seconds))
         self._matrix = ConstraintMatrix()
         self._limits: list[FloatArray] = []
-        self._resource_rows = [self._add_rows(self._box_counts) for _ in range(3)]
+        resource_count = 3 + len(eligibility.reserved_fractions)
+        self._resource_rows = [self._add_rows(self._box_counts) for _ in range(resource_count)]
         # The same for the eligible boxes, if they are only a part of some class. By that mask.
         self._eligible_resource_rows: dict[bytes, list[IntArray]] = {}
 
@@ -176,13 +179,13 @@ class _Program:
     def _list_resource_rows(
         self, is_eligible: BoolArray, labels: IntArray, box_counts: FloatArray
     ) -> list[list[IntArray]]:
-        """Return the rows for slots, compute and uplink that a task uses, for each of `labels`."""
+        """Return the rows for the resources that a task uses, for each of `labels`."""
         class_rows = [rows[labels] for rows in self._resource_rows]
         if np.array_equal(box_counts, self._box_counts[labels]):
             return [class_rows]
         key = is_eligible.tobytes()
         if key not in self._eligible_resource_rows:
-            self._eligible_resource_rows[key] = [self._add_rows(box_counts) for _ in range(3)]
+            self._eligible_resource_rows[key] = [self._add_rows(box_counts) for _ in class_rows]
         return [class_rows, self._eligible_resource_rows[key]]
 
     def _add_demand(self, demand: _Demand, share: float, participation: float) -> tuple[int, float]:
@@ -216,6 +219,7 @@ class _Program:
             slot_counts / eligibility.slot_counts[boxes, None],
             task.compute_units / eligibility.compute_units[boxes, None].clip(1e-30),
             fractions * held_fractions,
+            *eligibility.reserved_fractions[:, boxes, index, None],
         )
         box_counts = np.bincount(box_labels, self._online * is_eligible).astype(float)[labels]
         for resource_rows in self._list_resource_rows(is_eligible, labels, box_counts):

@@ -45,7 +45,7 @@ class BoxClass:
     task_indexes: IntArray  # The tasks that can run here.
     lease_slot_counts: IntArray  # Per entry of task_indexes.
     slice_indexes: IntArray  # Per entry of task_indexes: its row in `slices`.
-    slices: FloatArray  # Columns: the fractions of a box's slots, compute and uplink.
+    slices: FloatArray  # Columns: the fractions of a box's slots, compute, uplink and the rest.
     # None if only slots limit the box, or if there are too many sets: then resources are divisible.
     packings: Packings | None
 
@@ -61,10 +61,12 @@ def classify_boxes(
         / eligibility.compute_units.clip(1e-30)[:, None],
         slot_counts,
     )
+    reserved = [_drop_unless_binding(x, slot_counts) for x in eligibility.reserved_fractions]
     demands = (eligibility.occupancies * eligibility.lease_slot_counts).sum(1) / slot_counts.clip(1)
     exact_columns = [
         slot_counts,
         eligibility.compute_units * compute_fractions.any(1),
+        *reserved,
         np.digitize(demands, _DEMAND_BIN_EDGES),
         eligibility.is_eligible * eligibility.lease_slot_counts,
     ]
@@ -84,6 +86,7 @@ def classify_boxes(
                     lease_slot_counts / max(1, slot_counts[box]),
                     compute_fractions[box, tasks],
                     mean_uplink_fractions[label, tasks],
+                    *(fractions[box, tasks] for fractions in reserved),
                 ]
             ),
             axis=0,

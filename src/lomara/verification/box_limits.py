@@ -5,12 +5,18 @@ from collections.abc import Iterator
 import numpy as np
 
 from lomara.protocol.clock import ClusterClock
-from lomara.verification.eligibility import FloatArray, IntArray
+from lomara.verification.eligibility import RESERVED_KEYS, FloatArray, IntArray
 from lomara.verification.lease_columns import Intervals, LeaseColumns
 from lomara.verification.run import LeaseRecord, Run, Session
 from lomara.verification.safety import IN_FLIGHT_SECONDS, ROUNDING_TOLERANCE
 
-_RESOURCE_KEYS = ("slot_count", "compute_units", "uplink_mbps", "max_suspended_leases")
+_RESOURCE_KEYS = (
+    "slot_count",
+    "compute_units",
+    "uplink_mbps",
+    "max_suspended_leases",
+    *RESERVED_KEYS,
+)
 
 
 def check_capacity(run: Run, leases: LeaseColumns) -> Iterator[str]:
@@ -36,7 +42,12 @@ def _check_slices(run: Run, leases: LeaseColumns) -> Iterator[str]:
     np.maximum.at(slices[:, 1], members.lease_indexes, declared_units[members.task_indexes])
     amounts = slices[intervals.lease_indexes] * ~is_suspended[:, None]
     amounts[:, 2] = intervals.uplink_mbps
-    amounts = np.column_stack([amounts, is_suspended])
+    # It reserves the memory and the GPUs of its largest task, also while it is suspended.
+    reserved = np.zeros((len(slices), len(RESERVED_KEYS)))
+    needed = [[getattr(task, key) for key in RESERVED_KEYS] for task in run.tasks.values()]
+    if np.any(needed):
+        np.maximum.at(reserved, members.lease_indexes, np.array(needed)[members.task_indexes])
+    amounts = np.column_stack([amounts, is_suspended, reserved[intervals.lease_indexes]])
     yield from _check_totals(run, leases, intervals, amounts, _RESOURCE_KEYS)
 
 
@@ -58,20 +69,25 @@ def _check_reductions(run: Run) -> Iterator[str]:
     for name, session in changes:
         if (time := session.start_time + grace_seconds) >= session.end_time:
             continue
-        held = [_get_amounts(x, time) for x in leases[name] if x.start.time <= time < x.end_time]
+        held = [
+            _get_amounts(run, x, time) for x in leases[name] if x.start.time <= time < x.end_time
+        ]
         for key, amounts in zip(_RESOURCE_KEYS, zip(*held, strict=True), strict=False):
             declared = getattr(run.declarations[session.declaration_index], key)
             if declared is not None and sum(amounts) > declared * (1 + ROUNDING_TOLERANCE):
                 yield f"{name} holds {key}={sum(amounts):g} at {time:.3f}; it declared {declared:g}"
 
 
-def _get_amounts(lease: LeaseRecord, time: float) -> tuple[float, ...]:
+def _get_amounts(run: Run, lease: LeaseRecord, time: float) -> tuple[float, ...]:
     """Return what the lease holds at `time`, for each of _RESOURCE_KEYS."""
     start = lease.start
     slices = [mbps for change_time, mbps in lease.changes or () if change_time <= time]
+    tasks = [run.tasks[name] for name in start.tasks if name in run.tasks]
+    reserved = [max((getattr(task, key) for task in tasks), default=0) for key in RESERVED_KEYS]
     if slices and slices[-1] == 0:
-        return (0, 0, 0, 1)
-    return (start.slot_count, start.compute_units, slices[-1] if slices else start.uplink_mbps, 0)
+        return (0, 0, 0, 1, *reserved)
+    uplink_mbps = slices[-1] if slices else start.uplink_mbps
+    return (start.slot_count, start.compute_units, uplink_mbps, 0, *reserved)
 
 
 def _check_upload_rates(run: Run, leases: LeaseColumns) -> Iterator[str]:

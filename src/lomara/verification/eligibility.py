@@ -13,6 +13,8 @@ IntArray = NDArray[np.int64]
 BoolArray = NDArray[np.bool_]
 
 SLOW_UPLINK_MBPS = 8.0
+# The keys of `box_up` and `task_start` for what a lease keeps while it is suspended.
+RESERVED_KEYS = ("memory_mb", "gpus")
 
 
 @dataclass(frozen=True)
@@ -29,6 +31,9 @@ class Eligibility:
     lease_slot_counts: IntArray
     # The declared slice, or else the least that finishes in time, over the box's uplink.
     uplink_fractions: FloatArray
+    # By [resource, declaration, task]: a lease's fraction of the box's memory_mb and of its gpus.
+    # It omits a resource that no task needs.
+    reserved_fractions: FloatArray
     # The most leases that the task holds on the box on average: one per round, one at a time.
     occupancies: FloatArray
     # One entry per online period of a box.
@@ -43,6 +48,16 @@ class Eligibility:
         )
         totals = np.bincount(self.session_declarations, seconds.clip(0), len(self.slot_counts))
         return np.asarray(totals / (end_time - start_time), np.float64)
+
+
+def _compute_reserved_fractions(run: Run) -> FloatArray:
+    fractions = []
+    for key in RESERVED_KEYS:
+        needed = np.array([getattr(task, key) for task in run.tasks.values()], float)
+        if needed.any():
+            declared = np.array([getattr(box, key) for box in run.declarations], float)
+            fractions.append(needed / declared.clip(1e-30)[:, None])
+    return np.array(fractions).reshape(len(fractions), len(run.declarations), len(run.tasks))
 
 
 def compute_eligibility(run: Run) -> Eligibility:
@@ -73,10 +88,12 @@ def compute_eligibility(run: Run) -> Eligibility:
     largest_fraction = np.maximum(
         task_compute / compute_units.clip(1e-30), task_uplink / uplink_mbps
     )
+    reserved_fractions = _compute_reserved_fractions(run)
     is_eligible = (
         holds_dataset.reshape(len(tasks), len(boxes)).T
         & (slot_counts > 0)
         & (largest_fraction <= 1 + ROUNDING_TOLERANCE)
+        & (reserved_fractions <= 1).all(0)
         & can_finish
     )
     least_uplink = megabits / (limit_seconds - fixed_seconds).clip(1e-9)
@@ -91,6 +108,7 @@ def compute_eligibility(run: Run) -> Eligibility:
         lease_seconds=lease_seconds,
         lease_slot_counts=np.where(largest_fraction >= 1 - ROUNDING_TOLERANCE, slot_counts, 1),
         uplink_fractions=(slices / uplink_mbps).clip(0, 1) * is_eligible,
+        reserved_fractions=reserved_fractions * is_eligible,
         occupancies=(lease_seconds / round_seconds).clip(0, 1) * is_eligible,
         session_declarations=np.array([s.declaration_index for s in run.sessions], np.int64),
         session_start_times=np.array([s.start_time for s in run.sessions], float),

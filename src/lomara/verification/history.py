@@ -32,6 +32,8 @@ class BoxUp(Line, tag="box_up"):
     datasets: tuple[str, ...]
     max_suspended_leases: NonNegativeInt | None = None  # None: not recorded.
     borrow_uplink: bool = False
+    memory_mb: NonNegativeInt = 0
+    gpus: NonNegativeInt = 0
 
 
 class BoxDown(Line, tag="box_down"):
@@ -66,6 +68,8 @@ class TaskStart(Line, tag="task_start"):
     # What the encoding declares for a lease's transfers, on average. None: update_mb.
     upload_mb: NonNegativeFloat | None = None
     download_mb: NonNegativeFloat | None = None
+    memory_mb: NonNegativeInt = 0
+    gpus: NonNegativeInt = 0
 
     @property
     def mean_upload_mb(self) -> float:

@@ -97,6 +97,14 @@ def _has_free_slot(
         & (np.array([task.compute_units for task in tasks]) <= free_compute)
         & (eligibility.uplink_fractions[boxes] <= free_uplink)
     )
+    active_boxes, active_tasks = (
+        table.declaration_indexes[active_rows],
+        table.task_indexes[active_rows],
+    )
+    for fractions in eligibility.reserved_fractions:
+        # Each member of a merged lease counts, which can only shorten a gap.
+        used = np.bincount(active_boxes, fractions[active_boxes, active_tasks], box_count)
+        fits &= fractions[boxes] + used[boxes, None] <= slack
     for index in np.flatnonzero(fits.any(0)).tolist():
         task, name = tasks[index], tasks[index].task
         if not any(start <= time < end for start, end in run.pending_periods[name]):

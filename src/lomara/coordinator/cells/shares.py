@@ -5,8 +5,8 @@ from collections import Counter
 from msgspec import Struct
 from msgspec.structs import replace
 
-from lomara.leadership.explanations import RESOURCE_NAMES
 from lomara.protocol.api import Outlook, ShareStatus
+from lomara.protocol.resources import RESOURCE_NAMES
 
 
 class CellShare(Struct):

@@ -16,6 +16,7 @@ from lomara.core.state import Job, Task
 from lomara.leadership.controller import Controller
 from lomara.protocol import api
 from lomara.protocol.limits import NormExcess
+from lomara.protocol.resources import RESOURCE_NAMES
 
 
 class TaskLoad(Struct):
@@ -63,7 +64,11 @@ def _measure_load(controller: Controller, task: Task, has_reasons: bool = True) 
     load.rejections = find_blocking_rejections(controller.state.jobs[task.job])
     if controller.state.peers:
         scheduler, load.cell = controller.scheduler_guard.scheduler, controller.state.cell
-        load.capacity = list(map(float, scheduler.planner.capacity)) if scheduler else [0.0] * 3
+        load.capacity = (
+            list(map(float, scheduler.planner.capacity))
+            if scheduler
+            else [0.0] * len(RESOURCE_NAMES)
+        )
     return load
 
 

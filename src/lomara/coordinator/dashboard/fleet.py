@@ -12,9 +12,9 @@ from lomara.coordinator.api.access import can_access_tenant
 from lomara.core.boxes.site_rules import get_site_rules
 from lomara.core.state import Box, ClusterState, TaskKey
 from lomara.protocol import api
+from lomara.protocol.resources import RESOURCE_NAMES
 from lomara.security.identity import Identity
 
-RESOURCE_NAMES = ("slots", "compute", "uplink")
 MAX_AGE_SECONDS = 1.0  # Real seconds for which all callers share one scan.
 _BOXES_PER_STEP = 1000  # About a millisecond of work.
 
@@ -24,9 +24,9 @@ class FleetTotals:
 
     def __init__(self) -> None:
         self.sites: dict[str, api.SiteStatus] = {}
-        self.capacity = [0.0, 0.0, 0.0]
+        self.capacity = [0.0] * len(RESOURCE_NAMES)
         self.held_by_tasks: defaultdict[tuple[TaskKey, ...], list[float]] = defaultdict(
-            lambda: [0.0, 0.0, 0.0]
+            lambda: [0.0] * len(RESOURCE_NAMES)
         )
 
     def add_box(self, box: Box) -> None:
@@ -43,9 +43,15 @@ class FleetTotals:
         self.capacity[0] += capacity.slot_count
         self.capacity[1] += capacity.compute_units
         self.capacity[2] += capacity.uplink_mbps
+        self.capacity[3] += capacity.memory_mb
+        self.capacity[4] += capacity.gpus
         for lease in box.leases.values():
-            if lease.running and not lease.suspended:
-                held = self.held_by_tasks[lease.task_keys]
+            if not lease.running:
+                continue
+            held = self.held_by_tasks[lease.task_keys]
+            held[3] += lease.memory_mb
+            held[4] += lease.gpus
+            if not lease.suspended:
                 held[0] += lease.slot_count
                 held[1] += lease.compute_units
                 held[2] += lease.uplink_mbps

@@ -5,10 +5,11 @@ from itertools import chain
 
 import numpy as np
 
-from lomara.coordinator.dashboard.fleet import RESOURCE_NAMES, FleetSummary
+from lomara.coordinator.dashboard.fleet import FleetSummary
 from lomara.core.state import ClusterState
 from lomara.core.tasks.usage import compute_fractions
 from lomara.protocol import api
+from lomara.protocol.resources import RESOURCE_NAMES
 from lomara.protocol.tensors import Array
 from lomara.protocol.usage_api import TenantList, TenantStatus
 

@@ -22,6 +22,7 @@ from lomara.core.leases.lifecycle import (
     stop_lease,
 )
 from lomara.core.leases.queued import exceeds_max_leases
+from lomara.core.leases.resources import exceeds_declared_resources
 from lomara.core.state import Box, ClusterState, Job, Lease, Worker
 from lomara.core.tasks.usage import record_disconnected_time
 from lomara.protocol.box import Hello, LeaseOutcome, Release
@@ -209,6 +210,8 @@ def _is_kept_by_sibling(state: ClusterState, lease: Lease, job: Job) -> bool:
 
 def _exceeds_declaration(box: Box, lease: Lease) -> bool:
     """Whether a joining box declares too little of what this lease takes."""
+    if exceeds_declared_resources(box, lease):
+        return True
     max_suspended_count = box.capacity.max_suspended_leases
     if lease.suspended:
         return sum(x.holding and x.suspended for x in box.leases.values()) > max_suspended_count

@@ -58,6 +58,8 @@ def combine_specs(specs: Sequence[TaskSpec]) -> TaskSpec:
         round_seconds=max(spec.round_seconds for spec in specs),
         min_updates=max(spec.min_updates for spec in specs),
         compute_units=max(spec.compute_units for spec in specs),
+        memory_mb=max(spec.memory_mb for spec in specs),
+        gpus=max(spec.gpus for spec in specs),
         uplink_mbps=_get_least_limit(spec.uplink_mbps for spec in specs),
         max_staleness=min(spec.max_staleness for spec in specs),
         max_leases=_get_least_limit(spec.max_leases for spec in specs),

@@ -14,6 +14,7 @@ from lomara.core.jobs.demand import get_latest_version
 from lomara.core.jobs.patches import record_patch_count
 from lomara.core.jobs.quantization import choose_lease_quantization
 from lomara.core.leases.elastic import get_job_bounds, select_lease_bounds
+from lomara.core.leases.resources import get_grant_resources, has_free_resources
 from lomara.core.leases.states import DECIDED_STATES, QUEUED_STATES, RUNNING_STATES, SLICE_STATES
 from lomara.core.observer import StopReason
 from lomara.core.state import CAPACITY_TOLERANCE, Box, ClusterState, Job, Lease, Task
@@ -137,6 +138,7 @@ def create_lease(state: ClusterState, box: Box, job: Job, grant: GrantLease) -> 
         measure_affinity=train and job.measure_affinity and len(job.tasks) > 1,
     )
     lease.task_ids, lease.serial = task_ids, box.serial
+    lease.memory_mb, lease.gpus = get_grant_resources(state, job, grant)
     if train and (quantization := choose_lease_quantization(state, job, box)):
         lease.quantization, lease.upload_bytes = quantization, quantization.max_bytes
     lease.record_indexes = tuple([record_lease(state, state.tasks[x], box.site) for x in tasks])
@@ -164,6 +166,8 @@ def _validate_grant(state: ClusterState, box: Box, job: Job, grant: GrantLease) 
         reason or has_free_capacity(box, grant.slot_count, grant.compute_units, grant.uplink_mbps)
     ):
         reason = "the slice exceeds the box's free capacity"
+    if not (reason or has_free_resources(box, get_grant_resources(state, job, grant))):
+        reason = "the box has too little free memory or too few free GPUs"
     if reason:
         raise LomaraError("conflict", f"cannot apply {grant}: {reason}")
 

@@ -22,6 +22,7 @@ from lomara.core.leases.lifecycle import (
     recompute_free_capacity,
     revoke_lease,
 )
+from lomara.core.leases.resources import has_free_resources
 from lomara.core.state import Box, ClusterState, Job, Lease
 from lomara.protocol.box import QUEUED_GRANTS_FEATURE
 from lomara.protocol.errors import LomaraError
@@ -52,6 +53,8 @@ def _find_refusal(state: ClusterState, box: Box, job: Job, grant: GrantLease) ->
         return "a lease of this job cannot follow the predecessor"
     if not has_free_capacity(box, *get_excess(grant, predecessor)):
         return "the slice exceeds the predecessor's and the box's free capacity"
+    if not has_free_resources(box, job.spec.resources, predecessor):
+        return "the memory or the GPUs exceed the predecessor's and the box's free ones"
     return find_training_refusal(box, job)
 
 
