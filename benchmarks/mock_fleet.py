@@ -5,7 +5,6 @@ import math
 import random
 import time
 from collections import defaultdict
-from functools import partial
 from types import SimpleNamespace
 
 from lomara.aggregator.clock import ResponsiveClock
@@ -172,8 +171,8 @@ class MockFleet:
         self.reports = SimpleNamespace(append=self._send_report)
         self._box_sites = {}
         self.population = Population(workload)
-        self.population.create_boxes = partial(self.population.create_boxes, sites=sites)
-        self.boxes = VirtualFleet(self.population, self.timeline, self, self._record_event)
+        site_workers = dict.fromkeys(sites, self)
+        self.boxes = VirtualFleet(self.population, self.timeline, site_workers, self._record_event)
 
     def add_worker(self, mock):
         self.workers[mock.info.name] = mock

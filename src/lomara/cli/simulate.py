@@ -61,6 +61,7 @@ def simulate_workload(
     miss is self-limited or a conflict. Exits with status 1 if a promise is broken.
     """
     from lomara.runtime.huge_pages import use_huge_pages
+    from lomara.simulation.virtual.parallel import run_cell_processes, should_use_processes
     from lomara.simulation.virtual.servers import ServerCapacity
     from lomara.simulation.virtual.simulator import Simulator
     from lomara.simulation.virtual.solo import simulate_alone
@@ -74,11 +75,20 @@ def simulate_workload(
     hold_seconds = choose_hold_seconds(workload, gateways, hold_seconds)
     require_writable(report_path, history_path)
     gc.disable()  # The history is millions of objects without cycles.
+    create_simulator = partial(
+        Simulator,
+        workload,
+        scale,
+        servers=servers,
+        gateway_hold_seconds=hold_seconds,
+        cell_count=cells,
+    )
     with use_huge_pages():
-        simulator = Simulator(
-            workload, scale, servers=servers, gateway_hold_seconds=hold_seconds, cell_count=cells
-        )
-        events = simulator.run()
+        if should_use_processes(workload, cells):
+            simulator, events = run_cell_processes(create_simulator, cells)
+        else:
+            simulator = create_simulator()
+            events = simulator.run()
     for resource, seconds in simulator.limited_seconds.items():
         print_warning(f"The servers limited the fleet by {resource} for {seconds:.0f} s.")
     gc.freeze()  # Otherwise the interpreter's last collection frees them one by one.

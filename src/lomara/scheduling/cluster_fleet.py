@@ -7,9 +7,6 @@ from lomara.scheduling.division import ClusterPlanner, FleetSample, SampledFleet
 from lomara.scheduling.fleet import Fleet
 from lomara.scheduling.requirements import FleetSnapshot
 
-# Real seconds between two reports of a cell's boxes, for each box. A report reads them all.
-REPORT_SECONDS_PER_BOX = 0.0002
-
 
 class KnownBoxes(Record):
     online: FleetSample

@@ -6,10 +6,15 @@ from lomara.core.state import ClusterState
 from lomara.leadership.cells.frames import CellReports, JobReport, NormReport
 from lomara.leadership.cells.reports import JobReporter, create_job_report, create_norm_report
 from lomara.protocol.cells import ROOT_CELL
-from lomara.scheduling.cluster_fleet import REPORT_SECONDS_PER_BOX, KnownBoxes, sample_known_boxes
+from lomara.scheduling.cluster_fleet import KnownBoxes, sample_known_boxes
 from lomara.scheduling.division import sample_fleet
 from lomara.scheduling.requirements import FleetSnapshot
 from lomara.scheduling.scheduler import Scheduler
+
+# Real seconds between two reports of a cell's boxes: for each box, and at most. A report's cost
+# is mostly that of its samples, which stop growing at a few thousand boxes.
+REPORT_SECONDS_PER_BOX = 0.002
+MAX_BOX_REPORT_SECONDS = 15.0
 
 Report = TypeVar("Report")
 
@@ -58,7 +63,8 @@ class ReportWriter:
         if state.time < self._next_box_report_time:
             return None
         self._box_change_count = scheduler.fleet.change_count
-        self._next_box_report_time = state.get_time_after(REPORT_SECONDS_PER_BOX * len(state.boxes))
+        interval = min(REPORT_SECONDS_PER_BOX * len(state.boxes), MAX_BOX_REPORT_SECONDS)
+        self._next_box_report_time = state.get_time_after(interval)
         return sample_known_boxes(scheduler.fleet)
 
     def _select_changes(

@@ -28,6 +28,8 @@ SCAN_SECONDS_PER_JOB = 0.0005
 # Real seconds between two reports of a job's norms, and while a box may be waiting for the median.
 NORM_INTERVAL_SECONDS = 10.0
 URGENT_NORM_INTERVAL_SECONDS = 0.5
+# Both intervals are at least this for each job that they apply to. A report costs about 5 leases.
+NORM_SECONDS_PER_JOB = 0.05
 MAX_REPORTED_NORM_COUNT = 64
 
 
@@ -99,17 +101,28 @@ class JobReporter:
     def iterate_due_samples(self) -> Iterator[Job]:
         """Yield the jobs whose norms are due. A private task has none."""
         state = self._state
-        max_interval = state.clock.to_cluster_seconds(NORM_INTERVAL_SECONDS)
-        urgent_interval = state.clock.to_cluster_seconds(URGENT_NORM_INTERVAL_SECONDS)
-        for schedule in self._schedules.values():
+        schedules = [
+            schedule
+            for name, schedule in self._schedules.items()
+            if schedule.job.spec.privacy is None and name not in state.dormant_jobs
+        ]
+        are_urgent = [_is_median_urgent(schedule.job) for schedule in schedules]
+        max_interval = state.clock.to_cluster_seconds(
+            max(NORM_INTERVAL_SECONDS, NORM_SECONDS_PER_JOB * len(schedules))
+        )
+        urgent_interval = state.clock.to_cluster_seconds(
+            max(URGENT_NORM_INTERVAL_SECONDS, NORM_SECONDS_PER_JOB * sum(are_urgent))
+        )
+        for schedule, is_urgent in zip(schedules, are_urgent, strict=True):
             job = schedule.job
-            interval = min(max_interval, job.spec.round_seconds / 2)
-            if job.norm_rejections or job.norms.median_norm is None:
-                interval = min(interval, urgent_interval)
-            is_sampled = job.spec.privacy is None and job.name not in state.dormant_jobs
-            if is_sampled and state.time >= schedule.norm_time + interval:
+            interval = urgent_interval if is_urgent else max_interval
+            if state.time >= schedule.norm_time + min(interval, job.spec.round_seconds / 2):
                 schedule.norm_time = state.time
                 yield job
+
+
+def _is_median_urgent(job: Job) -> bool:
+    return bool(job.norm_rejections) or job.norms.median_norm is None
 
 
 def create_job_report(

@@ -4,7 +4,6 @@ import math
 from collections import defaultdict
 from collections.abc import Mapping
 from itertools import count
-from types import MappingProxyType
 
 from msgspec import Struct
 
@@ -180,18 +179,17 @@ class VirtualFleet:
         self,
         population: Population,
         timeline: Timeline,
-        worker: VirtualWorker,
+        site_workers: Mapping[str, VirtualWorker],
         record: history.Recorder,
-        site_workers: Mapping[str, VirtualWorker] = MappingProxyType({}),
     ) -> None:
-        """`worker` serves the sites that site_workers does not list."""
+        """The fleet has the boxes of the sites in site_workers."""
         self._timeline = timeline
         self._record = record
         self._fleet = population.workload.fleet
         self._end_time = population.workload.duration_seconds
         self._boxes = {
-            spec.name: VirtualBox(spec, site_workers.get(spec.site, worker))
-            for spec in population.create_boxes()
+            spec.name: VirtualBox(spec, site_workers[spec.site])
+            for spec in population.create_boxes(sites=site_workers)
         }
         self._site_boxes: defaultdict[str, list[VirtualBox]] = defaultdict(list)
         self.gateways: dict[str, VirtualGateway] = {}  # By worker name.

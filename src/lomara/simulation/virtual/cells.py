@@ -5,6 +5,7 @@ from msgspec.structs import replace
 from lomara.core.state import ClusterState
 from lomara.leadership.controller import Controller
 from lomara.protocol import link
+from lomara.simulation.virtual.exchange import CellExchange
 from lomara.simulation.virtual.worker import COPY_COUNT, NODE_NAMES, WORKER_INFO, VirtualWorker
 
 
@@ -12,8 +13,15 @@ class VirtualCell:
     """Every command commits at once."""
 
     def __init__(
-        self, number: int, worker: VirtualWorker, spool_bytes: int, credits: link.Credits
+        self,
+        number: int,
+        worker: VirtualWorker,
+        spool_bytes: int,
+        credits: link.Credits,
+        exchange: CellExchange | None = None,
     ) -> None:
+        """With `exchange`, the other cells are in other processes."""
+        self._exchange = exchange
         self.number = number
         self.worker = worker
         self.controller = Controller(ClusterState(COPY_COUNT, cell=number))
@@ -26,11 +34,12 @@ class VirtualCell:
         self._credits = credits
         self._inbox: list[tuple[int, bytes]] = []  # Frames in flight, with their senders.
 
-    def connect(self, other: "VirtualCell") -> None:
-        """Replace the link to a peer, which loses its frames in flight."""
-        for cell, peer in ((self, other), (other, self)):
-            cell._inbox = [item for item in cell._inbox if item[0] != peer.number]
-            cell.controller.cells.connect(peer.number)
+    def connect(self, peer: int) -> None:
+        """Replace this end of the link to `peer`, which loses its frames in flight."""
+        self._inbox = [item for item in self._inbox if item[0] != peer]
+        if self._exchange:
+            self._exchange.discard_frame(peer)
+        self.controller.cells.connect(peer)
 
     def receive_frames(self) -> None:
         reports = [*self.worker.reports, *self.inventories]
@@ -39,11 +48,17 @@ class VirtualCell:
         frame = link.ReportFrame(self._sequence, reports, self._credits)
         self.controller.receive(WORKER_INFO.name, self._session, frame)
         frames, self._inbox = self._inbox, []
+        if self._exchange:
+            frames = self._exchange.take_frames()
         for sender, data in frames:
             self.controller.cells.receive(sender, data)
 
-    def send_frames(self, cells: list["VirtualCell"]) -> None:
-        for number, data in self.controller.cells.take_frames().items():
+    def send_frames(self, cells: list["VirtualCell"], *, is_answered: bool = True) -> None:
+        frames = self.controller.cells.take_frames()
+        if self._exchange:
+            self._exchange.send_frames(frames, is_answered=is_answered)
+            return
+        for number, data in frames.items():
             cells[number]._inbox.append((self.number, data))
 
     def fail_over(self) -> None:

@@ -1,7 +1,7 @@
 """Runs a workload against the production controller, and returns the history."""
 
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
 from msgspec.structs import asdict, replace
 
@@ -10,11 +10,13 @@ from lomara.core.jobs.inputs import list_pending_rounds
 from lomara.core.state import Round
 from lomara.leadership.controller import Controller
 from lomara.protocol import link
+from lomara.protocol.cells import ROOT_CELL
 from lomara.simulation.population import Population
 from lomara.simulation.site_cells import divide_sites
 from lomara.simulation.sizes import create_task_start, describe_task_model
 from lomara.simulation.virtual.boxes import VirtualFleet
 from lomara.simulation.virtual.cells import VirtualCell, get_next_node
+from lomara.simulation.virtual.exchange import CellExchange, Value
 from lomara.simulation.virtual.servers import ServerCapacity
 from lomara.simulation.virtual.sites import VirtualSites
 from lomara.simulation.virtual.timeline import Subject, Timeline
@@ -46,10 +48,13 @@ class Simulator:
         servers: ServerCapacity | None = None,
         gateway_hold_seconds: float | None = None,
         cell_count: int = 1,
+        exchange: CellExchange | None = None,
     ) -> None:
         """`workload` is already scaled; `scale` is for the record and the servers.
 
-        Only solo_task is submitted. With gateway_hold_seconds, each site has a gateway."""
+        Only solo_task is submitted. With gateway_hold_seconds, each site has a gateway.
+        With `exchange`, this process simulates one cell, and its history is that cell's part.
+        """
         weight_changes = list_weight_changes(workload)
         if solo_task is not None:
             tasks = tuple(task for task in workload.tasks if task.name == solo_task)
@@ -62,16 +67,20 @@ class Simulator:
         servers = servers or ServerCapacity()
         spool_bytes = servers.get_spool_bytes() // cell_count
         credits = servers.create_credits(self._scale.time_scale * cell_count)
+        self._exchange, self._cell_count = exchange, cell_count
+        numbers = [exchange.cell] if exchange else range(cell_count)
+        cell_workers = {number: VirtualWorker(workload, timeline, number) for number in numbers}
         self.cells = [
-            VirtualCell(number, VirtualWorker(workload, timeline, number), spool_bytes, credits)
-            for number in range(cell_count)
+            VirtualCell(number, worker, spool_bytes, credits, exchange)
+            for number, worker in cell_workers.items()
         ]
+        self._has_root = ROOT_CELL in numbers
         self._worker = self.cells[0].worker
         population = Population(workload)
         site_cells = divide_sites(population.sites, cell_count)
         self._add_cells(site_cells)
-        workers = {site: self.cells[number].worker for site, number in site_cells.items()}
-        self._fleet = VirtualFleet(population, timeline, self._worker, self._record, workers)
+        workers = {site: cell_workers[x] for site, x in site_cells.items() if x in numbers}
+        self._fleet = VirtualFleet(population, timeline, workers, self._record)
         self._sites: VirtualSites | None = None
         if gateway_hold_seconds is not None:
             self._sites = VirtualSites(
@@ -85,14 +94,8 @@ class Simulator:
         # With their tasks and the version number that they publish.
         self._sealed_rounds: dict[int, tuple[Round, tuple[str, ...], int]] = {}
 
-        for name, weight in self._tenant_weights.items():
-            self.controller.apply(SetWeight("tenant", name, weight))
-        for task in workload.tasks:
-            self._schedule(task.start_seconds, self._submit_task, task)
-            if task.stop_seconds is not None:
-                self._schedule(task.stop_seconds, self._cancel_task, task)
-        for change in weight_changes:
-            self._schedule(change.time, self._set_weight, change)
+        if self._has_root:
+            self._schedule_requests(weight_changes)
         for event in workload.events:
             if event.is_node_fault:
                 self._schedule(event.at_seconds, self._start_fault, event)
@@ -107,17 +110,40 @@ class Simulator:
         self.cells[0].controller = controller
 
     def _add_cells(self, site_cells: dict[str, int]) -> None:
-        root, *others = self.cells
-        for cell in others:
-            self.controller.apply(AddCell(cell.number))
-            root.connect(cell)
-        if others:
+        numbers = range(ROOT_CELL + 1, self._cell_count)
+        if self._has_root:
+            for number in numbers:
+                self.controller.apply(AddCell(number))
+        self._connect_to_root(numbers)
+        if self._has_root and numbers:
             for site, number in site_cells.items():
                 self.controller.apply(AssignSite(site, number))
             self.controller.take_output()
-            root.send_frames(self.cells)
-            for cell in others:  # Before its boxes connect.
+            self.cells[0].send_frames(self.cells, is_answered=False)
+        for cell in self.cells:
+            if cell.number != ROOT_CELL:  # Before its boxes connect.
                 cell.receive_frames()
+
+    def _connect_to_root(self, numbers: Iterable[int]) -> None:
+        for number in numbers:
+            for cell in self.cells:
+                if cell.number in (ROOT_CELL, number):
+                    cell.connect(number if cell.number == ROOT_CELL else ROOT_CELL)
+
+    def _gather(self, values: list[Value]) -> list[Value]:
+        """Concatenate the `values` of all processes, in the order of their cells."""
+        parts = self._exchange.gather(values) if self._exchange else [values]
+        return [value for part in parts for value in part]
+
+    def _schedule_requests(self, weight_changes: list[WeightChange]) -> None:
+        for name, weight in self._tenant_weights.items():
+            self.controller.apply(SetWeight("tenant", name, weight))
+        for task in self._workload.tasks:
+            self._schedule(task.start_seconds, self._submit_task, task)
+            if task.stop_seconds is not None:
+                self._schedule(task.stop_seconds, self._cancel_task, task)
+        for change in weight_changes:
+            self._schedule(change.time, self._set_weight, change)
 
     def _schedule(
         self, time: float, callback: Callable[[Subject, float], None], subject: Subject
@@ -127,8 +153,8 @@ class Simulator:
 
     def get_central_bytes(self) -> tuple[int, int]:
         """Return the centre's ingress and egress so far."""
-        workers = [cell.worker for cell in self.cells]
-        return sum(x.ingress_bytes for x in workers), sum(x.egress_bytes for x in workers)
+        counts = self._gather([(x.worker.ingress_bytes, x.worker.egress_bytes) for x in self.cells])
+        return sum(ingress for ingress, _ in counts), sum(egress for _, egress in counts)
 
     def run_until(self, time: float) -> None:
         self._run_tick()
@@ -143,32 +169,33 @@ class Simulator:
             self._workload.duration_seconds,
             central_ingress_bytes=ingress_bytes,
             central_egress_bytes=egress_bytes,
-            gateway_count=len(self._fleet.gateways),
+            gateway_count=len(self._gather(list(self._fleet.gateways))),
             **asdict(self._scale),
         )
         for name, task in self.controller.state.tasks.items():
-            if task.status == "running":  # No further grant may suspend a lease.
+            # No further grant may suspend a lease.
+            if self._has_root and task.status == "running":
                 self.controller.apply(ChangeTask(name, "pause"))
-        while not self._is_drained():
+        while not all(self._gather([self._is_drained()])):
             self._run_tick()
-        self._record(end)
-        for name in self.controller.state.tasks:
-            self._record(history.Pending(self.timeline.now, name, self._list_pending_leases(name)))
+        pending_leases = self._gather(list(map(_list_pending_leases, self.cells)))
+        own_seconds, self.limited_seconds = self.limited_seconds, defaultdict(float)
+        for resource, seconds in self._gather(list(own_seconds.items())):
+            self.limited_seconds[resource] += seconds
+        if self._has_root:
+            self._record(end)
+            for name in self.controller.state.tasks:
+                leases = [lease for by_task in pending_leases for lease in by_task.get(name, ())]
+                self._record(history.Pending(self.timeline.now, name, leases))
         return history.combine_histories([self._events])
-
-    def _list_pending_leases(self, task_name: str) -> list[str]:
-        states = [cell.controller.state for cell in self.cells]
-        jobs = [state.jobs[task.job] for state in states if (task := state.tasks.get(task_name))]
-        rounds = [pending for job in jobs for pending in list_pending_rounds(job)]
-        return [entry.lease for pending in rounds for entry in pending.entries]
 
     def _is_drained(self) -> bool:
         if self._fleet.running_count or self._sealed_rounds:
             return False
         if self._sites and not self._sites.is_idle:
             return False
-        states = [cell.controller.state for cell in self.cells]
-        if len(states) > 1 and any(job.sealed_round for x in states for job in x.jobs.values()):
+        jobs = (job for cell in self.cells for job in cell.controller.state.jobs.values())
+        if self._cell_count > 1 and any(job.sealed_round for job in jobs):
             return False
         return all(cell.worker.is_idle for cell in self.cells)
 
@@ -176,7 +203,7 @@ class Simulator:
         self.timeline.run_tick()
         if self.timeline.now < self._outage_end_time:
             return
-        has_input = self._worker.reports or self._sites or len(self.cells) > 1
+        has_input = self._worker.reports or self._sites or self._cell_count > 1
         is_due = self.timeline.now >= self.controller.scheduler.successors.next_time
         if has_input or is_due or not self.timeline.now % IDLE_PLAN_SECONDS:
             for cell in self.cells:
@@ -186,7 +213,7 @@ class Simulator:
         controller = cell.controller
         if resource := controller.get_server_limit():
             seconds = self.timeline.now - controller.state.time
-            self.limited_seconds[resource] += seconds / len(self.cells)
+            self.limited_seconds[resource] += seconds / self._cell_count
         controller.advance(self.timeline.now)
         cell.receive_frames()
         if self._sites:
@@ -294,20 +321,29 @@ class Simulator:
         return True
 
     def _start_fault(self, event: WorkloadEvent, time: float) -> None:
-        leader = self.controller.state.leader
+        leaders = self._gather([cell.controller.state.leader for cell in self.cells])
+        leader = leaders[ROOT_CELL]
         is_leader_hit = event.target in ("leader", "minority")
         nodes = (leader if is_leader_hit else get_next_node(leader),)
-        self._record(history.FaultStart(time, event.action, nodes))
         end_time = min(event.end_seconds, self._workload.duration_seconds)
         # Only one node is ever cut off here: the next fault may make this one the leader again.
         later = [other.at_seconds for other in self._workload.events if other.is_node_fault]
         end_time = min([end_time, *(start for start in later if start > time)])
-        self._record(history.FaultEnd(end_time, event.action, nodes))
+        if self._has_root:
+            self._record(history.FaultStart(time, event.action, nodes))
+            self._record(history.FaultEnd(end_time, event.action, nodes))
         self._outage_end_time = self.timeline.now + OUTAGE_SECONDS
-        root, *others = self.cells
-        failed = [cell for cell in self.cells if cell.controller.state.leader in nodes]
-        for cell in failed:
-            cell.fail_over()
-        for cell in others:
-            if root in failed or cell in failed:
-                root.connect(cell)
+        for cell in self.cells:
+            if leaders[cell.number] in nodes:
+                cell.fail_over()
+        numbers = range(ROOT_CELL + 1, self._cell_count)
+        self._connect_to_root(x for x in numbers if leader in nodes or leaders[x] in nodes)
+
+
+def _list_pending_leases(cell: VirtualCell) -> dict[str, list[str]]:
+    """Return the cell's acknowledged updates that no version includes, by task name."""
+    state = cell.controller.state
+    return {
+        name: [x.lease for item in list_pending_rounds(state.jobs[task.job]) for x in item.entries]
+        for name, task in state.tasks.items()
+    }

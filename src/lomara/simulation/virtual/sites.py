@@ -57,11 +57,14 @@ class VirtualSites:
         self._fleet = fleet
         self._record = record
         self._end_time = population.workload.duration_seconds
-        self._sites = {name: _Site(name, self._create_gateway(name)) for name in population.sites}
+        names = [name for name in population.sites if name in centres]
+        self._sites = {name: _Site(name, self._create_gateway(name)) for name in names}
         for site in self._sites.values():
             fleet.set_home(site.name, site.gateway)
         for event, names in population.list_gateway_faults():
-            fault = (event, [self._sites[name] for name in names])
+            fault = (event, [self._sites[name] for name in names if name in centres])
+            if not fault[1]:
+                continue
             if event.age_seconds is not None:
                 timeline.schedule(event.at_seconds - event.age_seconds, self._copy_disks, fault)
             timeline.schedule(event.at_seconds, self._start_fault, fault)

@@ -12,6 +12,8 @@ from lomara.verification.share import Entitlements
 
 # A smaller fleet is simulated in less time than a new process needs for its imports.
 MIN_PARALLEL_BOX_COUNT = 1000
+# Of all processes together. Each box takes about 10 kB.
+MAX_PARALLEL_BOX_COUNT = 600_000
 
 
 def simulate_alone(
@@ -22,7 +24,8 @@ def simulate_alone(
 ) -> list[float | None]:
     """Return the worst share of each task in `entitlements`."""
     simulate = partial(_simulate_task, workload, gateway_hold_seconds)
-    process_count = min(process_count, len(entitlements))
+    max_process_count = MAX_PARALLEL_BOX_COUNT // workload.fleet.box_count
+    process_count = min(process_count, len(entitlements), max_process_count)
     if process_count <= 1 or workload.fleet.box_count < MIN_PARALLEL_BOX_COUNT:
         return list(map(simulate, entitlements, entitlements.values()))
     os.environ["PYTHONSAFEPATH"] = "1"  # The processes import nothing from the working directory.
