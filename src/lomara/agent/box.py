@@ -11,13 +11,14 @@ from functools import partial
 from lomara.agent.answers import UnansweredUpdates
 from lomara.agent.capacity import exceeds_capacity, find_refusal
 from lomara.agent.connector import Connector, describe_error
-from lomara.agent.control import ControlConnection, encode_message
+from lomara.agent.control import ControlConnection, InlineBody, encode_message
 from lomara.agent.lease import Lease, LeaseContext
 from lomara.agent.pacing import Link
 from lomara.agent.queued import QueuedGrants
 from lomara.agent.selection import CONNECTION_ERRORS, MIN_CONNECT_TIMEOUT_SECONDS, WorkerSelector
 from lomara.agent.work import BoxHost, Outcome, RestoredUpload
 from lomara.protocol.box import (
+    INLINE_FEATURE,
     MAX_HELD_COUNT,
     MAX_UNANSWERED_COUNT,
     PROTOCOL_VERSION,
@@ -221,6 +222,7 @@ class Box:
                 was_welcomed = self.connected.is_set()
                 self.connected.clear()
                 self.transfers.set_home_worker(None, None)
+                self._context.inline_bodies.fail_pending_bodies()
                 self.reconnect()
                 self._connection = None
                 self._queued.drop_grants()
@@ -268,7 +270,8 @@ class Box:
         interval_seconds = clock.to_real_seconds(welcome.heartbeat_seconds)
         connection.start_heartbeats(interval_seconds, _ECHO_TIMEOUT_FRACTION * interval_seconds)
         if welcome.is_multiplexed:
-            self.transfers.set_home_worker(welcome.bulk_address, connection.multiplexer)
+            is_inline = welcome.accepts_inline_uploads and INLINE_FEATURE in self.capacity.features
+            self.transfers.set_home_worker(welcome.bulk_address, connection.multiplexer, is_inline)
         self._connector.control_addresses = welcome.control_addresses or [address]
         self._context.clock = self._host.clock = clock
         self._context.home_bulk_address = welcome.bulk_address
@@ -289,6 +292,8 @@ class Box:
             message = await connection.receive_message()
             if isinstance(message, Grant):
                 self._handle_grant(message)
+            elif isinstance(message, InlineBody):
+                self._context.inline_bodies.deliver_body(message.lease, message.content)
             elif isinstance(message, SetSlices):
                 self._set_slices(message.slices)
             elif isinstance(message, Revoke):
@@ -299,7 +304,7 @@ class Box:
             elif isinstance(message, Heartbeat) and message.gateways:
                 self._selector.record_gateways(message.gateways, address)
             elif isinstance(message, NoAnswer):
-                self.transfers.deliver_answer(message.lease, None)
+                self.transfers.deliver_answer(message.lease, message)
                 if message.is_forgotten:
                     self._unanswered.discard_update(message.lease)
 
@@ -337,14 +342,18 @@ class Box:
             lease.move(grant.bulk_address)
         if self._is_draining or self._is_lease_known(lease_id):
             return
+        self._context.inline_bodies.expect_body(grant)
         if grant.follows:
             self._queue_grant(grant, grant.follows)
-            return
+        else:
+            self._start_or_refuse_lease(grant)
+
+    def _start_or_refuse_lease(self, grant: Grant) -> None:
         reason = find_refusal(self.capacity, grant, self._list_slices({}))
         if reason := reason or self._host.find_refusal(grant):
-            self._recent_lease_ids.append(lease_id)
+            self._record_ended_lease(grant.lease)
             self._host.record_refusal(grant, reason)
-            self._send_message(Release(lease_id, "refused", reason))
+            self._send_message(Release(grant.lease, "refused", reason))
             return
         self._start_lease(grant)
 
@@ -363,7 +372,7 @@ class Box:
 
     def _start_successor(self, lease_id: str, is_uploaded: bool) -> None:
         if grant := self._queued.take_successor(lease_id, is_uploaded):
-            self._handle_grant(grant)
+            self._start_or_refuse_lease(grant)
 
     def _set_slices(self, slices: Slices) -> None:
         changes = {}
@@ -399,8 +408,12 @@ class Box:
             self._release_unstarted_lease(lease_id)
 
     def _release_unstarted_lease(self, lease_id: str) -> None:
-        self._recent_lease_ids.append(lease_id)
+        self._record_ended_lease(lease_id)
         self._send_message(Release(lease_id, "revoked"))
+
+    def _record_ended_lease(self, lease_id: str) -> None:
+        self._recent_lease_ids.append(lease_id)
+        self._context.inline_bodies.drop_body(lease_id)
 
     def _is_lease_known(self, lease_id: str) -> bool:
         return (
@@ -413,7 +426,7 @@ class Box:
     def _release_lease(self, lease: Lease) -> None:
         lease_id = lease.grant.lease
         del self._leases[lease_id]
-        self._recent_lease_ids.append(lease_id)
+        self._record_ended_lease(lease_id)
         self._host.record_lease_end(lease.grant, lease.outcome, lease.error_type)
         if lease.outcome != "vanished":
             timings = lease.phase_seconds if self._host.reports_timings else []

@@ -9,7 +9,9 @@ from typing import NamedTuple
 import msgspec
 
 from lomara.protocol.box import Heartbeat, WorkerMessage
+from lomara.protocol.errors import LomaraError
 from lomara.transport.channels import Multiplexer, is_channel_message
+from lomara.transport.inline import InlineDownload, decode_inline_message, is_inline_message
 from lomara.transport.stream import SocketStream
 from lomara.transport.websocket import WebSocket
 
@@ -23,7 +25,13 @@ _MAX_MESSAGE_BYTES = 4 * 1024 * 1024
 
 encode_message = msgspec.json.Encoder().encode
 _decoder: msgspec.json.Decoder[WorkerMessage] = msgspec.json.Decoder(WorkerMessage)
+_inline_decoder = msgspec.json.Decoder(InlineDownload)
 _HEARTBEAT = encode_message(Heartbeat())
+
+
+class InlineBody(NamedTuple):
+    lease: str
+    content: memoryview
 
 
 class _Schedule(NamedTuple):
@@ -103,16 +111,20 @@ class ControlConnection:
         )
         self.multiplexer = Multiplexer(self.socket)
 
-    async def receive_message(self) -> WorkerMessage:
+    async def receive_message(self) -> WorkerMessage | InlineBody:
         """Return the next message other than a heartbeat, or raise ConnectionError."""
         while not self._inbox:
             if self._close_reason is not None:
                 raise ConnectionError(self._close_reason)
             self._waiter = asyncio.get_running_loop().create_future()
             await self._waiter
+        payload = self._inbox.popleft()
         try:
-            return _decoder.decode(self._inbox.popleft())
-        except msgspec.DecodeError as error:
+            if is_inline_message(payload):
+                header, content = decode_inline_message(payload, _inline_decoder)
+                return InlineBody(header.lease, content)
+            return _decoder.decode(payload)
+        except (msgspec.DecodeError, LomaraError) as error:
             raise ConnectionError(f"malformed control message: {error}") from None
 
     def start_heartbeats(self, interval_seconds: float, timeout_seconds: float) -> None:

@@ -24,7 +24,8 @@ class ModelDownload:
         self._transfer = transfer
 
     async def fetch_model(self, work: Work, cache: VersionCache | None) -> None:
-        if cache is None or not await self._patch_held_version(cache):
+        is_model_inline = self._grant.inline_blobs == (self._grant.model_digest,)
+        if cache is None or is_model_inline or not await self._patch_held_version(cache):
             await self._download_whole_model(work)
         if cache is not None:
             cache.store_model()

@@ -5,10 +5,11 @@ import logging
 import math
 import time
 from collections.abc import Awaitable, Callable, Collection
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 
 from lomara.agent.download import ModelDownload
+from lomara.agent.inline import InlineBodies
 from lomara.agent.outages import OutageTimer
 from lomara.agent.pacing import DeadlineUnreachableError, Link, Pacer
 from lomara.agent.redelivery import Redelivery
@@ -36,7 +37,12 @@ from lomara.protocol.errors import LomaraError
 from lomara.protocol.gateways import split_gateway_address
 from lomara.protocol.uplink import MIN_UPDATE_FRACTIONS
 from lomara.protocol.values import BYTES_PER_MEGABIT, MAX_SCALAR_MAGNITUDE, get_non_finite_marker
-from lomara.transport.box_client import BoxTransferClient, CompletedUpload, UploadOrphanedError
+from lomara.transport.box_client import (
+    BoxTransferClient,
+    CompletedUpload,
+    UploadOrphanedError,
+    consume_download_part,
+)
 from lomara.transport.connection import Consumer
 from lomara.transport.messages import Download, Upload
 
@@ -55,6 +61,7 @@ class LeaseContext:
     send_evaluation: Callable[[Evaluation], Awaitable[None]]
     resolve_earlier_updates: Callable[[Grant], Awaitable[None]]
     send_extension: Callable[[Extend], None]
+    inline_bodies: InlineBodies = field(default_factory=InlineBodies)
     clock: ClusterClock = REAL_TIME_CLOCK
     home_bulk_address: str = ""
     accepts_member_sample_counts: bool = False  # As in the latest Welcome.
@@ -380,6 +387,11 @@ class Lease:
             max_mbps=context.downlink.mbps,
         )
         with pacer:
+            body = await context.inline_bodies.take_body(self.grant, request, size)
+            if body is not None:
+                await pacer.acquire_all()
+                consume_download_part(consume, body)
+                return
             await context.transfers.download(
                 self._get_bulk_addresses,
                 request.ticket,
@@ -391,6 +403,29 @@ class Lease:
                 request.blobs,
             )
         self._outages.stop()
+
+    async def _upload_inline(
+        self, request: Upload, update: Update, pacer: Pacer
+    ) -> CompletedUpload | None:
+        """Return None if no byte was sent, and the update needs an `upload` request.
+
+        Only a repetition recovers a lost inline upload, and min_sum_size forbids that.
+        """
+        context, transfers = self._context, self._context.transfers
+        address = self._get_bulk_addresses()[0]
+        if self.is_restored or context.has_min_sum_size or not pacer.is_single_burst:
+            return None
+        if not transfers.can_upload_inline(address, request.size):
+            return None
+        if update.record is not None:
+            update.record.save_address(address)
+        await pacer.acquire_all()
+        upload = None
+        if not context.has_min_sum_size:  # It can change during the wait.
+            upload = transfers.upload_inline(address, request, update.body, self.grant.lease)
+        if upload is None:
+            pacer.set_offset(0)
+        return upload
 
     async def _upload_update(self, update: Update) -> None:
         grant, context, size = self.grant, self._context, update.size
@@ -426,7 +461,8 @@ class Lease:
 
         try:
             with pacer:
-                upload = await context.transfers.upload(
+                upload = await self._upload_inline(request, update, pacer)
+                upload = upload or await context.transfers.upload(
                     self._get_bulk_addresses,
                     request,
                     update.body,

@@ -11,6 +11,8 @@ from lomara.protocol.values import BYTES_PER_MEGABIT
 
 _MAX_CHUNK_BYTES = 1 << 20
 _MAX_CREDIT_SECONDS = 0.25
+# A transfer that its rate carries in these real seconds may be sent in one write.
+_MAX_BURST_SECONDS = 0.25
 _MIN_SLEEP_SECONDS = 0.001  # The resolution of the event loop's timers.
 # A transfer is abandoned after _SLOW_WINDOW_LIMIT consecutive windows whose measured rate is under
 # its limit, and needs _SLOW_MARGIN times the remaining time. One stall spans a single window.
@@ -138,6 +140,15 @@ class Pacer:
         """Whether the whole transfer would still meet its deadline at its present slice."""
         rate = self.slice_mbps * self._bytes_per_megabit
         return not self.moved_bytes or self._size <= rate * (self.deadline - time.monotonic())
+
+    @property
+    def is_single_burst(self) -> bool:
+        return self._size <= self._rate * max(self._link.chunk_seconds, _MAX_BURST_SECONDS)
+
+    async def acquire_all(self) -> None:
+        """Wait until the link would have carried the whole transfer."""
+        while self.moved_bytes < self._size:
+            await self.acquire(self._size - self.moved_bytes)
 
     def set_rate(self, limit_mbps: float, mbps: float) -> None:
         self._advance()

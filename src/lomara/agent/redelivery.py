@@ -53,10 +53,9 @@ class Redelivery:
 
     async def _find_holder(self, upload: CompletedUpload) -> CompletedUpload | None:
         """Return the upload at the first worker that has both the update and a leader."""
-        tasks = [
-            asyncio.create_task(self._query_until_held(upload)),
-            asyncio.create_task(self._resend(upload.address)),
-        ]
+        tasks = [asyncio.create_task(self._resend(upload))]
+        if not upload.is_discarded:
+            tasks.append(asyncio.create_task(self._query_until_held(upload)))
         pending = set(tasks)
         self._outages.record_failure(None, 0.0)
         try:
@@ -90,12 +89,13 @@ class Redelivery:
             except OSError:
                 pass
 
-    async def _resend(self, failed_address: str) -> CompletedUpload | None:
+    async def _resend(self, upload: CompletedUpload) -> CompletedUpload | None:
         if self._resend_count == MAX_RESEND_COUNT:
             return None
-        await self._connected.wait()
-        await asyncio.sleep(RESEND_DELAY_SECONDS)
+        if not upload.is_discarded:
+            await self._connected.wait()
+            await asyncio.sleep(RESEND_DELAY_SECONDS)
         self._resend_count += 1
         with contextlib.suppress(DeadlineUnreachableError, LomaraError):
-            return await self._resend_update(failed_address)
+            return await self._resend_update(upload.address)
         return None

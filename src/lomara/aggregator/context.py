@@ -69,6 +69,9 @@ class IngestContext(ABC):
     async def load_blob(self, ticket: Ticket, blob: Blob) -> memoryview:
         """Return the checked bytes of a blob that `ticket` names."""
 
+    def retain_blobs(self, ticket: Ticket) -> None:  # noqa: B027
+        """Note that a lease uses the ticket's blobs. Only a gateway needs this, for its cache."""
+
     async def load_model(self, ticket: Ticket) -> memoryview:
         return await self.load_blob(ticket, ticket.model)
 

@@ -2,7 +2,6 @@
 
 import math
 import random
-from collections.abc import Callable
 from itertools import count
 
 import msgspec
@@ -16,8 +15,13 @@ from lomara.aggregator.heartbeats import (
     get_heartbeat_seconds,
     get_timeout_seconds,
 )
+from lomara.aggregator.inline_downloads import InlineRecipient, InlineSender
 from lomara.aggregator.recent_answers import convert_to_control_message
+from lomara.aggregator.sums import SumWriter
+from lomara.aggregator.tickets import create_ticket
+from lomara.aggregator.transfers import TransferService
 from lomara.protocol.box import (
+    INLINE_FEATURE,
     PROTOCOL_VERSION,
     BoxMessage,
     Heartbeat,
@@ -25,6 +29,7 @@ from lomara.protocol.box import (
     NoAnswer,
     Receipt,
     Rejection,
+    Release,
     Resolve,
     Revoke,
     SetSlices,
@@ -48,11 +53,16 @@ from lomara.protocol.link import (
 )
 from lomara.protocol.values import parse_lease_id
 from lomara.transport.channels import Channel, Multiplexer, is_channel_message
+from lomara.transport.inline import (
+    MAX_MESSAGE_BYTES,
+    InlineUpload,
+    decode_inline_message,
+    is_inline_message,
+)
 from lomara.transport.stream import SocketStream
 from lomara.transport.upgrade import Request, accept_upgrade
 from lomara.transport.websocket import POLICY_VIOLATION, TRY_AGAIN_LATER, WebSocket
 
-MAX_MESSAGE_BYTES = 256 * 1024
 # Boxes that are connected but not yet welcomed.
 MAX_JOINING_COUNT = 2000
 # A token bucket per connection, in real time. The burst covers a Resolve for each uploaded lease.
@@ -63,6 +73,7 @@ HELLO_TIMEOUT_SECONDS = 10.0
 
 _encode = msgspec.json.Encoder().encode
 _decoder: msgspec.json.Decoder[BoxMessage] = msgspec.json.Decoder(BoxMessage)
+_inline_decoder = msgspec.json.Decoder(InlineUpload)
 _HEARTBEAT = _encode(Heartbeat())
 
 
@@ -73,6 +84,7 @@ class _Connection:
         "_service",
         "box",
         "id",
+        "inline_recipient",
         "is_standby",
         "last_message_time",
         "multiplexer",
@@ -108,6 +120,7 @@ class _Connection:
             max_message_bytes=MAX_MESSAGE_BYTES,
         )
         self.multiplexer = Multiplexer(self.socket)
+        self.inline_recipient: InlineRecipient | None = None  # If the Hello has INLINE_FEATURE.
 
     def send(self, message: WorkerMessage) -> None:
         self.socket.send_text(_encode(message))
@@ -120,7 +133,7 @@ class _Connection:
         self._service.receive_message(self, payload)
 
     def accept_channel(self, channel: Channel) -> None:
-        self._service.accept_channel(channel, self.peer)
+        self._service.transfers.accept_channel(channel, self.peer)
 
     def on_ping(self) -> None:
         self._service.receive_message(self, None)
@@ -136,9 +149,12 @@ class ControlService:
         context: IngestContext,
         bulk_address: str,
         max_box_count: int,
-        accept_channel: Callable[[Channel, Peer], None],
+        transfers: TransferService,
+        sums: SumWriter,
     ) -> None:
-        self.accept_channel = accept_channel
+        self.transfers = transfers
+        self._sums = sums
+        self._inline_sender = InlineSender(context, sums)
         self._context = context
         self._bulk_address = bulk_address
         self._max_box_count = max_box_count
@@ -213,19 +229,31 @@ class ControlService:
                 is_multiplexed=True,
                 accepts_member_sample_counts=True,
                 accepts_releases=True,
+                accepts_inline_uploads=True,
             )
         )
 
     def grant_leases(self, order: GrantLeases) -> None:
-        context, addresses = self._context, self._bulk_addresses
+        context, addresses, sender = self._context, self._bulk_addresses, self._inline_sender
         cluster_time = context.link.get_cluster_time()
         for lease in order.leases:
             connection = self._connections.get(lease.connection)
             if connection is None or connection.box != parse_lease_id(lease.lease)[0]:
                 continue
             address = addresses.get(lease.upload_worker, self._bulk_address)
-            grant = create_grant(context, order, lease, connection.site, address, cluster_time)
-            connection.send(grant)
+            ticket = create_ticket(order.terms, lease, connection.site)
+            grant = create_grant(context, order, lease, ticket, address, cluster_time)
+            socket, blobs = connection.socket, None
+            if connection.inline_recipient is not None:
+                is_local = address == self._bulk_address
+                blobs = sender.plan_download(connection.inline_recipient, ticket, is_local)
+            if blobs is None:
+                connection.send(grant)
+                continue
+            ticket.text, grant.inline_blobs = grant.ticket, tuple([x.digest for x in blobs])
+            socket.buffer_text(_encode(grant))
+            sender.send_download(socket, ticket, blobs)
+            socket.flush()
 
     def send_slices(self, order: SendSlices) -> None:
         for connection_id, slices in order.slices.items():
@@ -327,10 +355,25 @@ class ControlService:
                 connection.socket.send_text(_HEARTBEAT)
             elif payload and connection.box and is_channel_message(payload):
                 connection.multiplexer.receive_message(payload, connection.accept_channel)
+            elif payload and connection.box and is_inline_message(payload):
+                self._receive_inline_upload(connection, payload)
             elif payload is not None:
                 self._handle_message(connection, payload)
         except LomaraError as error:
             connection.close(error)
+
+    def _receive_inline_upload(self, connection: _Connection, payload: bytes) -> None:
+        """After a refusal the box sends an `upload` request, whose reply names the cause."""
+        request, body = decode_inline_message(payload, _inline_decoder)
+        if request.size != len(body):
+            message = f"an inline upload declares size={request.size}, and has {len(body)} bytes"
+            raise LomaraError("invalid", message)
+        if parse_lease_id(request.lease)[0] != connection.box:
+            raise LomaraError("forbidden", f"lease {request.lease} belongs to another box")
+        try:
+            self.transfers.accept_inline_upload(connection.peer, request, body)
+        except LomaraError:
+            connection.send(NoAnswer(request.lease, is_discarded=True))
 
     def _record_message(self, connection: _Connection) -> None:
         now = self._context.clock.get_time()
@@ -360,6 +403,8 @@ class ControlService:
                 lambda _: connection.send(convert_to_control_message(answer.result()))
             )
         else:
+            if isinstance(message, Release) and message.outcome != "uploaded":
+                self._sums.cancel_expected_update(message.lease)
             self._context.send_report(BoxSent(message))
 
     def _join(self, connection: _Connection, hello: Hello) -> None:
@@ -371,6 +416,8 @@ class ControlService:
             )
         self._context.access.check_box(connection.peer, hello.box, hello.site)
         connection.box, connection.site = hello.box, hello.site
+        if INLINE_FEATURE in hello.capacity.features:
+            connection.inline_recipient = InlineRecipient(connection.socket, hello.capacity)
         identity = connection.peer.identity
         serial = identity.serial if identity and identity.role == "box" else ""
         self._context.link.send_report(

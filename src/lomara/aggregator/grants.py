@@ -1,7 +1,7 @@
 """Conversion of the leader's order for a lease into the box's Grant."""
 
 from lomara.aggregator.context import IngestContext
-from lomara.aggregator.tickets import create_ticket
+from lomara.aggregator.tickets import Ticket
 from lomara.protocol.box import Grant, GrantedFrozen, GrantedPatch
 from lomara.protocol.link import GrantLeases, LeaseOrder
 from lomara.protocol.patches import VersionPatch
@@ -20,12 +20,11 @@ def create_grant(
     context: IngestContext,
     order: GrantLeases,
     lease: LeaseOrder,
-    site: str,
+    ticket: Ticket,
     bulk_address: str,
     cluster_time: float,
 ) -> Grant:
     terms = order.terms
-    ticket = create_ticket(terms, lease, site)
     return Grant(
         lease=lease.lease,
         node=order.node,

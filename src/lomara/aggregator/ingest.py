@@ -68,15 +68,16 @@ class IngestWorker(ABC, Generic[_Context, _Sums]):
         self._spool = spool
         self._sums = sums
         descriptor_limit, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
-        self._control = ControlService(
+        self._uploads = UploadReceiver(
+            context, spool, sums, lambda answer: self._control.send_answer(answer)
+        )
+        self._transfers = TransferService(context, self._uploads, sums, self.handle_server_request)
+        self._control: ControlService = ControlService(
             context,
             info.bulk_address,
             int(descriptor_limit * _CONTROL_DESCRIPTOR_SHARE),
-            lambda channel, peer: self._transfers.accept_channel(channel, peer),
-        )
-        self._uploads = UploadReceiver(context, spool, sums, self._control.send_answer)
-        self._transfers: TransferService = TransferService(
-            context, self._uploads, sums, self.handle_server_request
+            self._transfers,
+            sums,
         )
         self._bulk_server = BulkServer(
             self._transfers.create_handler, int(descriptor_limit * _BULK_DESCRIPTOR_SHARE)

@@ -22,6 +22,8 @@ class WorkerStatistics(Struct):
     box_count: int = 0  # Connected now.
     acknowledged_count: int = 0
     acknowledged_bytes: int = 0
+    inline_download_count: int = 0  # Models and patches that were sent with their grants.
+    inline_upload_count: int = 0  # Updates that were accepted as one message.
     sum_count: int = 0
     subtotal_count: int = 0  # Ranges of subtotals sent to other workers.
     ingress_bytes: int = 0  # Of the updates and sums that boxes and gateways sent.

@@ -181,6 +181,11 @@ class SumWriter:
         if ticket.lease not in self._members:
             self._rule.expect_update(ticket)
 
+    def cancel_expected_update(self, lease_id: str) -> None:
+        """The lease has ended without an upload, so its batch stops waiting for it."""
+        if key := self._rule.forget_update(lease_id):
+            self._start_batches(key)
+
     def list_comparable_leases(self, ticket: Ticket, excess: NormExcess) -> tuple[str, ...]:
         """Return UpdateRejected.comparable_leases. Only a gateway with min_sum_size has any."""
         return ()
@@ -219,8 +224,7 @@ class SumWriter:
 
     def withdraw_update(self, lease_id: str) -> bool:
         """Keep an update out of every sum, and return whether it was waiting for one."""
-        if key := self._rule.forget_update(lease_id):
-            self._start_batches(key)
+        self.cancel_expected_update(lease_id)
         member = self._members.get(lease_id)
         if not (member and self._committer.withdraw_update(member.ticket.sum_key, lease_id)):
             return False

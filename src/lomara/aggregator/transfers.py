@@ -15,6 +15,7 @@ from lomara.protocol.errors import LomaraError
 from lomara.protocol.values import Blob, parse_lease_id
 from lomara.transport.channels import Channel
 from lomara.transport.connection import Connection
+from lomara.transport.inline import InlineUpload
 from lomara.transport.messages import (
     MAX_SUM_HEADER_BYTES,
     AnyRequest,
@@ -66,6 +67,14 @@ class TransferService:
             serve_channel(channel, lambda item: partial(self._handle_request, item, peer))
         )
 
+    def accept_inline_upload(self, peer: Peer, request: InlineUpload, body: memoryview) -> None:
+        """Raise LomaraError if the update is not taken."""
+        ticket = self._authorize_request(peer, request)
+        if ticket.lease != request.lease:
+            raise LomaraError("invalid", f"the ticket is not that of lease {request.lease}")
+        self._check_serving(ticket, request)
+        self._uploads.accept_inline_upload(ticket, request, body)
+
     def abort_revoked_transfers(self) -> None:
         for connection, (peer, ticket, request) in list(self._box_requests.items()):
             try:
@@ -82,9 +91,7 @@ class TransferService:
             return
         connection.stream.batch_input()
         connection.wait_for_quantum = context.load.wait_for_quantum
-        ticket = context.decode_ticket(request.ticket)
-        self._check_access(peer, ticket, request)
-        self._check_request_rate(ticket)
+        ticket = self._authorize_request(peer, request)
         if isinstance(request, Download) and not peer.is_gateway:
             self._sums.expect_update(ticket)  # Also while the download waits for admission.
         if context.load.is_congested and isinstance(request, Download | Upload):
@@ -92,11 +99,7 @@ class TransferService:
                 await context.load.wait_for_admission(
                     "upload" if isinstance(request, Upload) else "download"
                 )
-        # Only this worker can resume an upload, and it may have a leader again before the deadline.
-        if not (isinstance(request, Upload) and self._uploads.is_incomplete(ticket.lease)):
-            context.link.check_quorum()
-        if context.is_stopping and not self._is_served_while_stopping(ticket, request):
-            context.check_running()
+        self._check_serving(ticket, request)
         self._box_requests[connection] = (peer, ticket, request)
         try:
             if isinstance(request, Download):
@@ -109,6 +112,20 @@ class TransferService:
                 await self._uploads.handle_query(connection, ticket)
         finally:
             del self._box_requests[connection]
+
+    def _authorize_request(self, peer: Peer, request: LeaseRequest) -> Ticket:
+        ticket = self._context.decode_ticket(request.ticket)
+        self._check_access(peer, ticket, request)
+        self._check_request_rate(ticket)
+        return ticket
+
+    def _check_serving(self, ticket: Ticket, request: LeaseRequest) -> None:
+        context = self._context
+        # Only this worker can resume an upload, and it may have a leader again before the deadline.
+        if not (isinstance(request, Upload) and self._uploads.is_incomplete(ticket.lease)):
+            context.link.check_quorum()
+        if context.is_stopping and not self._is_served_while_stopping(ticket, request):
+            context.check_running()
 
     def _is_served_while_stopping(self, ticket: Ticket, request: LeaseRequest) -> bool:
         if isinstance(request, Upload):

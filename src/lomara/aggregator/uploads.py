@@ -5,6 +5,7 @@ import mmap
 import operator
 import time
 from collections.abc import Callable
+from contextlib import AbstractContextManager, nullcontext
 from dataclasses import dataclass, field
 from functools import partial
 
@@ -40,6 +41,8 @@ _CHECKPOINT_GRACE_SECONDS = 300.0
 # Real seconds for which a drain awaits an upload that has lost its connection. The drain itself
 # closes the control connection, which a small upload shares.
 _RECONNECTION_SECONDS = 5.0
+# An update of a model up to this size is validated on the event loop. A thread would cost more.
+_MAX_LOOP_VALIDATION_BYTES = 512 * 1024
 
 
 @dataclass(eq=False)
@@ -47,7 +50,7 @@ class _Upload:
     ticket: Ticket
     digest: str
     slot: Slot
-    scanner: UpdateScanner
+    scanner: UpdateScanner | None  # None: the update arrived whole.
     start_time: float = field(default_factory=time.monotonic)
     label: UploadLabel | None = None  # Set once it needs checkpoints.
     connection: Connection | None = None  # The one that is sending the body.
@@ -185,16 +188,7 @@ class UploadReceiver:
         if await self._send_known_outcome(connection, ticket, request.answer_on_control):
             return
         try:
-            if is_ticket_expired(self._context, ticket):
-                raise LomaraError("lease_ended", f"lease {ticket.lease} is past its deadline")
-            check_declared_values(ticket, request)
-            if (layout := self._context.layouts.get(ticket.model.id)) is None:
-                with send_pending_frames(connection):
-                    layout = await self._context.load_layout(ticket)
-            if request.size > (max_size := get_max_upload_size(ticket, layout)):
-                raise LomaraError(
-                    "too_large", f"the update has {request.size} bytes; the limit is {max_size}"
-                )
+            layout = await self._check_header(ticket, request, send_pending_frames(connection))
         except LomaraError as error:
             if error.code == "unavailable":
                 raise
@@ -212,13 +206,58 @@ class UploadReceiver:
             upload.outcome = self._context.tasks.start(self._commit(upload, request, layout))
         await self._send_known_outcome(connection, ticket, request.answer_on_control)
 
+    def accept_inline_upload(self, ticket: Ticket, request: Upload, body: memoryview) -> None:
+        """Take a whole update, and later send its answer on the control connection.
+
+        Raises LomaraError if it needs handle_upload, which can wait for a file and resume.
+        """
+        if answer := self._recent_answers.find_answer(ticket.lease):
+            self._send_answer(answer)
+            return
+        upload = self._uploads.get(ticket.lease)
+        if upload is None or upload.outcome is None:
+            if self.is_incomplete(ticket.lease):
+                raise LomaraError("unavailable", f"an upload of {ticket.lease} is in progress")
+            if (slot := self._spool.store_in_memory(body)) is None:
+                raise LomaraError("overloaded", f"the spool has no memory for {len(body)} bytes")
+            context = self._context
+            context.statistics.inline_upload_count += 1
+            context.load.record_bytes(len(body), is_upload=True)
+            self._sums.expect_update(ticket)
+            upload = self._uploads[ticket.lease] = _Upload(ticket, request.digest, slot, None)
+            upload.outcome = context.tasks.start(self._commit(upload, request, None))
+        upload.outcome.add_done_callback(partial(self._send_inline_answer, ticket.lease))
+
+    async def _check_header(
+        self, ticket: Ticket, request: Upload, enclose_wait: AbstractContextManager[None]
+    ) -> Layout:
+        """Return the model's layout, or raise LomaraError. enclose_wait encloses its loading."""
+        if is_ticket_expired(self._context, ticket):
+            raise LomaraError("lease_ended", f"lease {ticket.lease} is past its deadline")
+        check_declared_values(ticket, request)
+        if (layout := self._context.layouts.get(ticket.model.id)) is None:
+            with enclose_wait:
+                layout = await self._context.load_layout(ticket)
+        if request.size > (max_size := get_max_upload_size(ticket, layout)):
+            raise LomaraError(
+                "too_large", f"the update has {request.size} bytes; the limit is {max_size}"
+            )
+        return layout
+
+    async def _admit_inline_upload(self, ticket: Ticket, request: Upload) -> Layout:
+        """Its bytes are in the spool, which bounds the memory of those that wait here."""
+        load = self._context.load
+        if load.is_congested:
+            await load.wait_for_admission("upload")
+        load.record_transfer(is_upload=True)
+        return await self._check_header(ticket, request, nullcontext())
+
     def restore_upload(
         self, ticket: Ticket, request: Upload, layout: Layout, slot: Slot
     ) -> asyncio.Task[Answer | Failure]:
         """Validate and commit an update that an earlier process received completely."""
         self._drop_restored_upload(ticket.lease)
-        scanner = UpdateScanner(layout, ticket.encoding)
-        upload = self._uploads[ticket.lease] = _Upload(ticket, request.digest, slot, scanner)
+        upload = self._uploads[ticket.lease] = _Upload(ticket, request.digest, slot, None)
         upload.outcome = self._context.tasks.start(self._commit(upload, request, layout))
         return upload.outcome
 
@@ -350,6 +389,8 @@ class UploadReceiver:
         return slot
 
     async def _receive_body(self, connection: Connection, upload: _Upload) -> None:
+        scanner = upload.scanner
+        assert scanner is not None
         upload.connection = connection
         upload.idle.clear()
         self._sums.expect_update(upload.ticket)
@@ -360,12 +401,12 @@ class UploadReceiver:
 
         def consume_part(part: memoryview) -> None:
             load.record_bytes(len(part), is_upload=True)
-            upload.scanner.consume(part)
+            scanner.consume(part)
 
         try:
             if not upload.slot.is_verified:
                 with send_pending_frames(connection):
-                    await upload.slot.verify(upload.scanner.consume)
+                    await upload.slot.verify(scanner.consume)
             connection.send_header(Continue(upload.slot.received_bytes))
             await upload.slot.receive(connection, consume_part)
             load.record_transfer(is_upload=True)
@@ -381,23 +422,30 @@ class UploadReceiver:
         del self._uploads[upload.ticket.lease]
         upload.slot.release()
 
-    async def _commit(self, upload: _Upload, request: Upload, layout: Layout) -> Answer | Failure:
+    async def _validate_body(self, upload: _Upload, request: Upload, layout: Layout) -> float:
+        """Return the update's norm, or raise LomaraError."""
+        ticket, slot = upload.ticket, upload.slot
+        if upload.scanner is not None:
+            max_norm = ticket.limits.compute_norm_limit(request.sample_count)
+            if (norm := upload.scanner.compute_accepted_norm(upload.digest, max_norm)) is not None:
+                return norm
+        arguments = (layout, request.sample_count, upload.digest, self._sums.needs_valid_chunks)
+        if layout.size <= _MAX_LOOP_VALIDATION_BYTES and not slot.is_file:
+            return validate_upload(ticket, slot.map_data(), *arguments)
+        async with self._validations:
+            data = await slot.load_data()
+            threads = self._context.compute_threads
+            return await threads.run(validate_upload, ticket, data, *arguments)
+
+    async def _commit(
+        self, upload: _Upload, request: Upload, layout: Layout | None
+    ) -> Answer | Failure:
+        """`layout` is None for an inline upload, whose header is not checked yet."""
         context, ticket = self._context, upload.ticket
         try:
-            max_norm = ticket.limits.compute_norm_limit(request.sample_count)
-            norm = upload.scanner.compute_accepted_norm(upload.digest, max_norm)
-            if norm is None:
-                async with self._validations:
-                    data = await upload.slot.load_data()
-                    norm = await context.compute_threads.run(
-                        validate_upload,
-                        ticket,
-                        data,
-                        layout,
-                        request.sample_count,
-                        upload.digest,
-                        self._sums.needs_valid_chunks,
-                    )
+            if layout is None:
+                layout = await self._admit_inline_upload(ticket, request)
+            norm = await self._validate_body(upload, request, layout)
             update = create_update(ticket, request, norm)
             answer = await self._sums.commit_update(
                 ticket, layout, upload.slot, upload.digest, update
@@ -413,7 +461,8 @@ class UploadReceiver:
             message = f"{describe_excess(excess.norm, excess.limit, excess.key)}; {error.detail}"
             return await self._reject_update(ticket, LomaraError(error.code, message), excess)
         except LomaraError as error:
-            if error.code == "corrupt":  # The box may send it again while it holds the lease.
+            # The box may send it again while it holds the lease.
+            if error.code == "corrupt" or (error.code == "unavailable" and layout is None):
                 return Failure(error.code, error.message)
             return await self._reject_update(ticket, error)
         finally:
@@ -450,6 +499,10 @@ class UploadReceiver:
 
     def _send_control_answer(self, lease_id: str, _: object) -> None:
         self._send_answer(self._recent_answers.find_answer(lease_id) or NoAnswer(lease_id))
+
+    def _send_inline_answer(self, lease_id: str, _: object) -> None:
+        answer = self._recent_answers.find_answer(lease_id)
+        self._send_answer(answer or NoAnswer(lease_id, is_discarded=True))
 
     async def _send_outcome(
         self, connection: Connection, outcome: asyncio.Task[Answer] | asyncio.Task[Answer | Failure]

@@ -75,10 +75,13 @@ class GatewayContext(IngestContext):
 
     def decode_ticket(self, text: str) -> Ticket:
         ticket = decode_site_ticket(self._ticket_key, text)
+        self.retain_blobs(ticket)
+        return ticket
+
+    def retain_blobs(self, ticket: Ticket) -> None:
         seconds = ticket.deadline - self.link.get_cluster_time() + self.policy.hold_seconds
         if self.link.has_quorum:
             self.models.retain_blobs(ticket, self.cluster_clock.to_real_seconds(seconds))
-        return ticket
 
     def issue_ticket(self, ticket: Ticket, order: link.LeaseOrder) -> str:
         return order.ticket

@@ -58,6 +58,8 @@ EXTENSION_FEATURE = "extension"  # The box may send Extend.
 QUEUED_GRANTS_FEATURE = "queued_grants"
 # No task needs it. A box without it gets no Grant with `work_bounds`, and no SetWork.
 ELASTIC_FEATURE = "elastic"
+# No task needs it. A box without it gets no Grant with `inline_blobs`.
+INLINE_FEATURE = "inline"
 # From the commit of a queued grant to its latest start. A cut-off box starts none after 10 s.
 MAX_QUEUED_SECONDS = 8.0
 
@@ -201,6 +203,7 @@ class Welcome(Message, tag="welcome"):
     is_multiplexed: bool = False
     accepts_member_sample_counts: bool = False  # A worker of an earlier release refuses the field.
     accepts_releases: bool = False  # Likewise, for Hello.releases.
+    accepts_inline_uploads: bool = False  # For bulk_address, on this connection.
 
 
 class GrantedPatch(Struct, gc=False):
@@ -273,6 +276,10 @@ class Grant(Message, tag="grant"):
     def resources(self) -> Resources:
         return Resources(self.memory_mb, self.gpus)
 
+    # The digests of the files that follow in an InlineDownload: the base model, or its last
+    # patches. Empty: the box should hold the model, and nothing follows.
+    inline_blobs: tuple[str, ...] | None = None
+
     @property
     def bundle(self) -> str | None:
         is_bundle = self.trainer.startswith(BUNDLE_PREFIX)
@@ -322,6 +329,7 @@ class NoAnswer(Message, tag="no_answer", omit_defaults=True):
 
     lease: str
     is_forgotten: bool = False  # The lease is decided, but its answer is no longer known.
+    is_discarded: bool = False  # The worker has not kept this inline upload.
 
 
 BoxMessage = Hello | Heartbeat | Release | Evaluation | Resolve | Extend

@@ -209,6 +209,19 @@ class Spool:
 
     def allocate(self, size: int, upload_seconds: float = 0.0) -> Slot | None:
         """upload_seconds is the real time that the upload is expected to take."""
+        if slot := self._allocate_memory(size, upload_seconds):
+            return slot
+        is_direct = upload_seconds + self._hold_seconds > _WRITEBACK_SECONDS
+        return self._allocate_file(size, is_direct, upload_seconds)
+
+    def store_in_memory(self, content: memoryview) -> Slot | None:
+        """Return a copy as a complete upload, or None if `allocate` would not use memory."""
+        if slot := self._allocate_memory(len(content), 0.0):
+            slot.map_data()[:] = content
+            slot.received_bytes = slot.size
+        return slot
+
+    def _allocate_memory(self, size: int, upload_seconds: float) -> "_MemorySlot | None":
         capacity = round_to_size_class(size)
         has_file_space = self._used_file_bytes + capacity <= self._file_limit_bytes
         if self._memory_bytes + capacity <= self._memory_budget_bytes:
@@ -217,12 +230,11 @@ class Spool:
         else:
             # A file is pointless if its write buffer would hold the upload.
             is_in_memory = size <= self._get_max_chunk_size()
-        if is_in_memory:
-            self._memory_bytes += capacity
-            self._buffers.retained_bytes += capacity
-            return _MemorySlot(self, self._buffers.allocate(size), upload_seconds)
-        is_direct = upload_seconds + self._hold_seconds > _WRITEBACK_SECONDS
-        return self._allocate_file(size, is_direct, upload_seconds)
+        if not is_in_memory:
+            return None
+        self._memory_bytes += capacity
+        self._buffers.retained_bytes += capacity
+        return _MemorySlot(self, self._buffers.allocate(size), upload_seconds)
 
     def _allocate_file(
         self, size: int, is_direct: bool, upload_seconds: float

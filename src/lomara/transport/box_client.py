@@ -13,16 +13,18 @@ from typing import TypeVar
 
 import msgspec
 
-from lomara.protocol.box import Receipt, Rejection
+from lomara.protocol.box import NoAnswer, Receipt, Rejection
 from lomara.protocol.errors import RETRYABLE_CODES, LomaraError
 from lomara.protocol.gateways import split_gateway_address
 from lomara.runtime.backoff import Backoff
 from lomara.security.credentials import describe_tls_error
 from lomara.transport.channels import MAX_TRANSFER_BYTES, Channel, Multiplexer
 from lomara.transport.connection import Connection, Consumer, Pacer
+from lomara.transport.inline import MAX_MESSAGE_BYTES, InlineUpload, encode_inline_header
 from lomara.transport.messages import AnyReply, Body, Continue, Download, Query, Received, Upload
 from lomara.transport.partial_uploads import PartialUploads
 from lomara.transport.pool import ConnectionPool, ConnectLimiter, expect_reply, receive_reply
+from lomara.transport.websocket import WebSocket
 
 logger = logging.getLogger(__name__)
 
@@ -36,11 +38,19 @@ AddressSource = Callable[[], Sequence[str]]
 # Called after each failed attempt, with the real seconds for which it had made no progress.
 FailureListener = Callable[[float], None]
 # None: the control connection will not bring the answer.
-_ControlAnswer = asyncio.Future[Receipt | Rejection | None]
+_ControlAnswer = asyncio.Future[Receipt | Rejection | NoAnswer | None]
 
 
 class UploadOrphanedError(Exception):
     """A worker that the lease has left may have the whole update, which no other may get."""
+
+
+def consume_download_part(consume: Consumer, part: memoryview) -> None:
+    """A transfer would repeat an OSError, so that of `consume` becomes a LomaraError."""
+    try:
+        consume(part)
+    except OSError as error:
+        raise LomaraError("invalid", f"cannot store the model: {error}") from error
 
 
 class _Attempts:
@@ -106,7 +116,8 @@ class _SilentWorkers:
 class CompletedUpload:
     """An update whose last byte is in.
 
-    It holds its connection until wait_for_answer ends, unless it has a control_answer.
+    `source` brings its answer: the control connection, or else a connection with its last reply,
+    which it holds until wait_for_answer ends.
     """
 
     def __init__(
@@ -114,42 +125,44 @@ class CompletedUpload:
         pool: ConnectionPool,
         address: str,
         ticket: str,
-        connection: Connection,
-        reply: AnyReply,
-        control_answer: _ControlAnswer | None,
+        source: tuple[Connection, AnyReply] | _ControlAnswer,
     ) -> None:
         self._pool = pool
         self.address = address
         self._ticket = ticket
-        self._connection = connection
-        self._reply = reply
-        self._control_answer = control_answer
+        self._source = source
+        self.is_discarded = False  # The worker has said that it does not keep the update.
 
     @property
     def is_rejected(self) -> bool:
-        return isinstance(self._reply, Rejection)
+        return isinstance(self._source, tuple) and isinstance(self._source[1], Rejection)
 
     async def query_worker(self) -> "CompletedUpload":
         """Raise OSError or LomaraError, unless the worker has a leader and knows the update."""
-        connection, reply = await self._pool.send_request(self.address, Query(self._ticket))
-        return CompletedUpload(self._pool, self.address, self._ticket, connection, reply, None)
+        source = await self._pool.send_request(self.address, Query(self._ticket))
+        return CompletedUpload(self._pool, self.address, self._ticket, source)
 
     async def wait_for_answer(self) -> Receipt | Rejection | None:
         """Return the answer, or None if the worker cannot give one now."""
-        if self._control_answer and (answer := await asyncio.shield(self._control_answer)):
-            return answer
-        for query_count in range(self._control_answer is not None, _MAX_QUERY_COUNT + 1):
+        requests: list[tuple[Connection, AnyReply] | None] = [None] * _MAX_QUERY_COUNT
+        if isinstance(self._source, tuple):
+            requests.insert(0, self._source)
+        else:
+            answer = await asyncio.shield(self._source)
+            self.is_discarded = isinstance(answer, NoAnswer) and answer.is_discarded
+            if self.is_discarded:
+                return None
+            if isinstance(answer, Receipt | Rejection):
+                return answer
+        for open_request in requests:  # None stands for a new query.
             try:
-                if query_count:
-                    self._connection, self._reply = await self._pool.send_request(
-                        self.address, Query(self._ticket)
-                    )
-                with self._pool.use(self._connection):
-                    if isinstance(self._reply, Received):
-                        self._reply = await receive_reply(self._connection)
-                    if isinstance(self._reply, Rejection):
-                        return self._reply
-                    return expect_reply(self._reply, Receipt)
+                connection, reply = open_request or await self._pool.send_request(
+                    self.address, Query(self._ticket)
+                )
+                with self._pool.use(connection):
+                    if isinstance(reply, Received):
+                        reply = await receive_reply(connection)
+                    return reply if isinstance(reply, Rejection) else expect_reply(reply, Receipt)
             except (OSError, LomaraError) as error:
                 logger.debug("no answer from %s: %r", self.address, error)
                 if isinstance(error, LomaraError | TimeoutError):
@@ -188,15 +201,22 @@ class BoxTransferClient:
         self._silent_workers = _SilentWorkers(self._pool)
         self._home_address: str | None = None
         self._multiplexer: Multiplexer | None = None
+        self._accepts_inline_uploads = False
         self._control_answers: dict[str, _ControlAnswer] = {}  # By lease ID.
 
-    def set_home_worker(self, address: str | None, multiplexer: Multiplexer | None) -> None:
+    def set_home_worker(
+        self,
+        address: str | None,
+        multiplexer: Multiplexer | None,
+        accepts_inline_uploads: bool = False,
+    ) -> None:
         """Name the bulk address for which the control connection carries answers and channels."""
         self._home_address, self._multiplexer = address, multiplexer
+        self._accepts_inline_uploads = accepts_inline_uploads
         for lease_id in list(self._control_answers):
             self.deliver_answer(lease_id, None)
 
-    def deliver_answer(self, lease_id: str, answer: Receipt | Rejection | None) -> None:
+    def deliver_answer(self, lease_id: str, answer: Receipt | Rejection | NoAnswer | None) -> None:
         if future := self._control_answers.pop(lease_id, None):
             future.set_result(answer)
 
@@ -221,6 +241,31 @@ class BoxTransferClient:
             return self._multiplexer.open_channel()
         return None
 
+    def can_upload_inline(self, address: str, size: int) -> bool:
+        return self._find_inline_socket(address, size) is not None
+
+    def upload_inline(
+        self, address: str, request: Upload, body: Sequence[bytes | memoryview], lease_id: str
+    ) -> CompletedUpload | None:
+        """Buffer the update in the control connection, or return None if that cannot take it.
+
+        The caller's `release` follows it in the same write. No reply confirms its arrival.
+        """
+        fields = msgspec.structs.astuple(request)
+        header = encode_inline_header(InlineUpload(*fields, lease=lease_id))
+        if (socket := self._find_inline_socket(address, len(header) + request.size)) is None:
+            return None
+        socket.buffer_binary(b"".join((header, *body)))
+        answer = self._control_answers[lease_id] = asyncio.get_running_loop().create_future()
+        return CompletedUpload(self._pool, address, request.ticket, answer)
+
+    def _find_inline_socket(self, address: str, size: int) -> WebSocket | None:
+        if not (self._multiplexer and self._accepts_inline_uploads):
+            return None
+        socket = self._multiplexer.socket
+        is_usable = address == self._home_address and socket.is_open and not socket.is_output_queued
+        return socket if is_usable and size <= MAX_MESSAGE_BYTES else None
+
     async def download(
         self,
         get_addresses: AddressSource,
@@ -239,10 +284,7 @@ class BoxTransferClient:
 
         def consume_part(part: memoryview) -> None:
             nonlocal offset
-            try:
-                consume(part)
-            except OSError as error:
-                raise LomaraError("invalid", f"cannot store the model: {error}") from error
+            consume_download_part(consume, part)
             offset += len(part)
 
         async def attempt(address: str) -> None:
@@ -306,8 +348,8 @@ class BoxTransferClient:
 
         async def attempt(address: str) -> CompletedUpload:
             if lease_id is None or address != self._home_address:
-                connection, reply = await send_update(address, request)
-                return CompletedUpload(self._pool, address, request.ticket, connection, reply, None)
+                open_request = await send_update(address, request)
+                return CompletedUpload(self._pool, address, request.ticket, open_request)
             # The answer can overtake the reply.
             answer = self._control_answers[lease_id] = asyncio.get_running_loop().create_future()
             is_received = False
@@ -319,10 +361,8 @@ class BoxTransferClient:
             finally:
                 if not is_received:
                     self.deliver_answer(lease_id, None)
-            control_answer = answer if is_received else None
-            return CompletedUpload(
-                self._pool, address, request.ticket, connection, reply, control_answer
-            )
+            source = answer if is_received else (connection, reply)
+            return CompletedUpload(self._pool, address, request.ticket, source)
 
         async def send_update(address: str, header: Upload) -> tuple[Connection, AnyReply]:
             nonlocal body_count, exclusive_address
@@ -362,11 +402,10 @@ class BoxTransferClient:
     async def query_answer(self, address: str, ticket: str) -> Receipt | Rejection | None:
         """Wait for the answer to a complete upload. Return None if its worker cannot give one."""
         try:
-            connection, reply = await self._pool.send_request(address, Query(ticket))
+            source = await self._pool.send_request(address, Query(ticket))
         except (OSError, LomaraError):
             return None
-        upload = CompletedUpload(self._pool, address, ticket, connection, reply, None)
-        return await upload.wait_for_answer()
+        return await CompletedUpload(self._pool, address, ticket, source).wait_for_answer()
 
     async def _retry_transfer(
         self,

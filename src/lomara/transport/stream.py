@@ -111,6 +111,11 @@ class SocketStream(Stream):
     def is_closing(self) -> bool:
         return self._error is not None
 
+    @property
+    def is_output_queued(self) -> bool:
+        """Whether the kernel has yet to take some of the written bytes."""
+        return self._is_polling_writes
+
     def abort(self) -> None:
         """Close, and fail the wait in progress. The kernel still delivers what it has taken."""
         self._fail(ConnectionAbortedError("the connection was closed locally"))

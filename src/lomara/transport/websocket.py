@@ -84,25 +84,39 @@ class WebSocket:
     def is_open(self) -> bool:
         return self._listener is not None and self._protocol.state is protocol.OPEN
 
+    @property
+    def is_output_queued(self) -> bool:
+        return self.stream.is_output_queued
+
+    def buffer_binary(self, payload: bytes) -> None:
+        """The message shares the write of the next one, or of `flush`."""
+        if self.is_open:
+            self._protocol.send_binary(payload)
+
+    def buffer_text(self, payload: bytes) -> None:
+        """Like buffer_binary."""
+        if self.is_open:
+            self._protocol.send_text(payload)
+
     def send_binary(self, payloads: list[bytes]) -> None:
         """Like send_text, for several binary messages."""
         if self.is_open:
             for payload in payloads:
                 self._protocol.send_binary(payload)
-            self._send_output()
+            self.flush()
 
     def send_text(self, payload: bytes) -> None:
         """Never blocks or raises. After a close, the payload is dropped."""
         if self.is_open:
             self._protocol.send_text(payload)
-            self._send_output()
+            self.flush()
 
     def close(self, code: int, reason: str) -> None:
         """Send a close frame. Input is read until the peer's, since a reset could discard this."""
         if self.is_open:
             encoded_reason = reason.encode("ascii", "replace")[:_MAX_REASON_BYTES]
             self._protocol.send_close(code, encoded_reason.decode())
-            self._send_output()
+            self.flush()
         self._start_closing(reason)
 
     def _start_closing(self, reason: str) -> None:
@@ -122,8 +136,9 @@ class WebSocket:
         if listener is not None:
             listener.on_close(reason)
 
-    def _send_output(self) -> None:
-        for data in filter(None, self._protocol.data_to_send()):
+    def flush(self) -> None:
+        """Send the buffered messages in one write."""
+        if data := b"".join(self._protocol.data_to_send()):
             self.stream.write(data)
             self._sent_bytes += len(data)
         if self._sent_bytes > MAX_OUTPUT_BYTES:
@@ -166,7 +181,7 @@ class WebSocket:
         except Exception:  # The listener failed, so the following messages would be lost.
             self.abort()
             raise
-        self._send_output()
+        self.flush()
         if connection.close_rcvd is not None:
             self.abort(connection.close_rcvd.reason)
         elif is_lost:

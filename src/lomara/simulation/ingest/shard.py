@@ -17,7 +17,7 @@ from msgspec import Struct
 from lomara.agent.box import Box
 from lomara.agent.connector import Connector
 from lomara.agent.work import BoxHost, Outcome, Update, Work, WorkResult
-from lomara.protocol.box import Capacity, Grant, Receipt, Rejection
+from lomara.protocol.box import INLINE_FEATURE, Capacity, Grant, Receipt, Rejection
 from lomara.protocol.tensors import compute_digest
 from lomara.runtime.process import run_process
 from lomara.security.identity import SIMULATED_BOX_PREFIX
@@ -105,7 +105,8 @@ async def run_shard(options: ShardOptions) -> None:
     logging.getLogger("lomara.agent.box").setLevel(logging.ERROR)
     profile = load_profile(Path(options.profile_directory))
     model, result = IngestModel(options.update_mb), ShardResult()
-    capacity = Capacity(1, 1.0, options.link_mbps, options.link_mbps, (TASK_NAME,), (TASK_NAME,))
+    mbps, names = options.link_mbps, (TASK_NAME,)
+    capacity = Capacity(1, 1.0, mbps, mbps, names, names, features=(INLINE_FEATURE,))
     ssl_context = profile.credentials.create_client_context()
     async with Connector(profile.coordinators, ssl_context, insecure=profile.insecure) as connector:
         boxes = [
