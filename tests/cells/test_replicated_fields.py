@@ -15,7 +15,7 @@ LOCAL_FIELDS = {
     "acknowledged_count site_update_counts error_counts site_error_counts last_errors "
     "last_rejection",
     Round: "id open_time minimum_time delayed_end_time boxes empty_boxes scarce_members "
-    "refused_boxes remote is_sent root_open_time",
+    "sites refused_boxes remote is_sent root_open_time",
 }
 # Only the root reads these.
 ROOT_FIELDS = {

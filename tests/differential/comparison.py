@@ -18,6 +18,7 @@ from differential.reference import (
 )
 from differential.workload import (
     BOX_NAMES,
+    HELD_OUT_EVALUATORS,
     SCALAR_NAMES,
     SITES,
     compute_scalars,
@@ -56,6 +57,8 @@ def compare_manifests(record: RunRecord, task: str) -> Iterator[str]:
             expected = (pytest.approx(update.own_count * update.discount), update.base_version)
             if (entry["weight"], entry.get("base_version")) != expected:
                 yield f"manifest {number} has {entry}; expected weight and base {expected}"
+            if update.box not in BOX_NAMES:
+                yield f"manifest {number} has {entry}, of a held-out site"
             if not 0 <= entry["staleness"] <= max_staleness:
                 yield f"manifest {number} has {entry}, with {max_staleness=}"
     for (box, base_version), count in counts.items():
@@ -109,7 +112,8 @@ def find_evaluators(record: RunRecord, task: str, number: int) -> tuple[str, ...
     spec, version = record.tasks[task].spec, record.tasks[task].versions[number]
     if version.info["evaluation_count"] == 0:
         return None if version.info["evaluation"] else ()
-    for boxes in combinations(BOX_NAMES, version.info["evaluation_count"]):
+    candidates = HELD_OUT_EVALUATORS if spec.get("evaluation_sites") else BOX_NAMES
+    for boxes in combinations(candidates, version.info["evaluation_count"]):
         keys = [(record.seed, task, box, "held-out") for box in boxes]
         scalars = [compute_scalars(*key, version.tensors) for key in keys]
         weights = [limit_sample_count(spec, get_sample_count(*key)) for key in keys]

@@ -174,6 +174,15 @@ FACTORS = {
             upload_events={1: move_site},
         ),
     },
+    "sites": {
+        "all_sites": Feature(
+            lambda record: all("sites" not in x.spec for x in record.tasks.values())
+        ),
+        "held_out": Feature(
+            lambda record: all("sites" in x.spec for x in record.tasks.values()),
+            has_held_out_site=True,
+        ),
+    },
     "sample_limit": {
         "uncapped": Feature(require_effect("max_sample_count", 50)),
         "capped": Feature(require_effect("max_sample_count", 1000), keys={"max_sample_count": 50}),

@@ -16,7 +16,15 @@ from support.waiting import wait_until
 
 from differential.record import Json, RunRecord, TaskRecord, VersionRecord
 from differential.trainer import find_last_start, get_marker_path
-from differential.workload import BOX_NAMES, SCALAR_NAMES, SITES, create_generator, create_model
+from differential.workload import (
+    BOX_NAMES,
+    HELD_OUT_EVALUATORS,
+    HELD_OUT_SITES,
+    SCALAR_NAMES,
+    SITES,
+    create_generator,
+    create_model,
+)
 from lomara.client import Client, TaskSpec
 from lomara.deployment.local import LocalCluster
 
@@ -36,6 +44,7 @@ class Case:
     keys: Json = field(default_factory=dict)  # Of each task, like `optimizer`.
     optimizer: Json = field(default_factory=dict)
     site_lags: dict[str, int] = field(default_factory=dict)  # The versions that a lease lasts.
+    has_held_out_site: bool = False
     node_count: int = 3
     cell_count: int = 1
     gateway_policies: dict[str, Json] = field(default_factory=dict)  # By site.
@@ -61,6 +70,13 @@ class Case:
             "config": {"seed": self.seed, "frozen_names": self.keys.get("frozen_tensors", [])},
             **self.keys,
         }
+        if self.has_held_out_site:
+            spec["sites"] = [f"!{site}" for site in HELD_OUT_SITES]
+            if "merge_family" not in spec and not self.site_lags:
+                spec["min_sites"] = len(SITES)
+            if "evaluation_box_count" in spec:
+                spec["evaluation_sites"] = ["south", *HELD_OUT_SITES]
+                spec["evaluation_box_count"] = len(HELD_OUT_EVALUATORS)
         return {"target_updates": spec["min_updates"]} | spec
 
 
@@ -76,12 +92,14 @@ def run_case(case: Case, directory: Path) -> RunRecord:
             gateways.append(Gateway(cluster, client, directory / f"{site}-gateway", site, **policy))
             stack.callback(gateways[-1].kill)
             gateways[-1].start()
-        for site, boxes in SITES.items():
+        sites = SITES | (HELD_OUT_SITES if case.has_held_out_site else {})
+        for site, boxes in sites.items():
             token = client.admin.create_site_token(site).token
             for box in boxes:
                 path = _write_box_policy(directory / box, marker_directory)
                 stack.enter_context(run_agent(path, token))
-        wait_until(lambda: client.get_status().online_box_count == len(BOX_NAMES))
+        box_count = sum(map(len, sites.values()))
+        wait_until(lambda: client.get_status().online_box_count == box_count)
 
         specs = [msgspec.convert(case.create_spec(name), TaskSpec) for name in case.task_names]
         client.submit_tasks([(spec, create_model(case.seed, spec.name)) for spec in specs])

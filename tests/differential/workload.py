@@ -6,6 +6,8 @@ import numpy as np
 
 SITES = {"north": ("north-0", "north-1", "north-2"), "south": ("south-0", "south-1")}
 BOX_NAMES = tuple(box for boxes in SITES.values() for box in boxes)
+HELD_OUT_SITES = {"east": ("east-0",)}  # Only some cases have them.
+HELD_OUT_EVALUATORS = (*SITES["south"], *HELD_OUT_SITES["east"])
 SCALAR_NAMES = ("loss", "accuracy", "prevalence")
 
 Tensors = dict[str, np.ndarray]

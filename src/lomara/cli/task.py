@@ -135,6 +135,12 @@ def _describe_task(task: TaskDetail) -> dict[str, object]:
         **_describe_privacy(task),
         **_describe_rate(task),
         **{f"from version {number}": text for number, text in _describe_pending_changes(task)},
+        **{
+            key: value
+            for key in ("sites", "evaluation_sites")
+            if (value := getattr(task.spec, key))
+        },
+        **({"missing sites": count} if (count := open_round.missing_site_count) else {}),
         "round": f"{open_round.box_count} boxes (minimum {min_box_count}), "
         f"open for {task.cluster_time - open_round.open_time:.0f} s of "
         f"{task.spec.round_seconds:g} s, {open_round.abort_count} aborted",

@@ -351,10 +351,12 @@ def _list_warnings(detail: api.TaskDetail) -> Iterator[tuple[str | int, str]]:
     min_box_count = max(spec.min_updates, open_round.min_box_count)
     if (
         detail.cluster_time - open_round.open_time > spec.round_seconds
-        and open_round.box_count < min_box_count
+        and (open_round.box_count < min_box_count or open_round.missing_site_count)
         and detail.running_count == 0
     ):
         progress = f"{open_round.box_count} of min_updates={min_box_count} boxes"
+        if missing_count := open_round.missing_site_count:
+            progress += f" and {spec.min_sites - missing_count} of min_sites={spec.min_sites} sites"
         if spec.max_versions == 0:
             progress = (
                 f"{detail.latest.evaluation_count} of {spec.evaluation_box_count} evaluations"
@@ -377,6 +379,7 @@ def _has_ended(detail: api.TaskDetail) -> bool:
         and not open_round.merging
         and (
             max_box_count < max(spec.min_updates, open_round.min_box_count)
+            or open_round.open_update_count < open_round.missing_site_count
             or detail.latest.number in last_versions
         )
     )

@@ -249,6 +249,12 @@ class Round(Struct):
     awaited_cells: tuple[int, ...] = ()  # In the root: those whose part the sealed round lacks.
     is_sent: bool = False  # In another cell: its part of the sealed round is in the outbox.
     root_open_time: float | None = None  # In another cell: open_time by the root's clock.
+    sites: set[str] = set()  # Of `boxes`, while the job's min_sites exceeds 1. Never iterated.
+
+    @property
+    def all_sites(self) -> set[str]:
+        """The sites in all cells that count toward min_sites."""
+        return self.sites.union(self.remote.sites) if self.remote else self.sites
 
     @property
     def box_count(self) -> int:
@@ -338,6 +344,13 @@ class Job(Struct):
     # With the `quantized` encoding. refresh_quantization derives the second from the first.
     quantized_rounds: QuantizedRounds | None = None
     quantization: Quantization | None = None
+
+    @property
+    def missing_site_count(self) -> int:
+        """How many further sites min_sites requires of the open round."""
+        if self.spec.min_sites == 1:
+            return 0
+        return max(0, self.spec.min_sites - len(self.open_round.all_sites))
 
     @property
     def expected_upload_bytes(self) -> int:
@@ -617,6 +630,7 @@ class ClusterState(Struct):
     # Those of other cells, which this one neither repairs nor deletes.
     remote_blobs: dict[str, StoredBlob] = {}
     dormant_jobs: set[str] = set()  # By name: see jobs/dormancy.py. Never iterated.
+    named_sites: set[str] = set()  # By any task so far: see Capacity.site. Never iterated.
 
     @property
     def is_root(self) -> bool:

@@ -6,6 +6,7 @@ from typing import NamedTuple
 from lomara.core.boxes.site_rules import get_site_rules
 from lomara.protocol.box import Capacity
 from lomara.protocol.eligibility import find_unmet_condition, get_bundle_key, has_code, is_withdrawn
+from lomara.protocol.site_selection import is_site_selected
 from lomara.scheduling.fleet import BoxKind
 from lomara.scheduling.requirements import Requirements
 from lomara.scheduling.scheduler import Scheduler
@@ -27,6 +28,9 @@ FAILING = Cause("failing", "", "failed their last lease (see the task's errors)"
 def _find_refusal(job: Requirements, capacity: Capacity) -> Cause | None:
     """Return why boxes that have the job's dataset would refuse it even with its code."""
     spec = job.spec
+    if not is_site_selected(spec.get_site_selection(), capacity.site):
+        key = "evaluation_sites" if spec.max_versions == 0 and spec.evaluation_sites else "sites"
+        return Cause("unselected", key, f"are outside its `{key}`")
     if is_withdrawn(capacity, job.tenants, job.tasks):
         return WITHDRAWN
     if capacity.tenants is not None and not set(job.tenants).issubset(capacity.tenants):

@@ -251,6 +251,7 @@ class RoundStatus(Struct):
     min_box_count: int = 0  # The task's min_updates, or more if a contributor's site requires it.
     open_update_count: int = 0  # Leased or uploaded, with neither a receipt nor a rejection yet.
     outlier_box_count: int = 0  # Always 0. Released clients read it.
+    missing_site_count: int = 0  # The further sites that min_sites requires.
 
 
 class VersionInfo(Struct):

@@ -111,6 +111,9 @@ class Capacity(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=Tr
     def resources(self) -> Resources:
         return Resources(self.memory_mb, self.gpus)
 
+    # Only the cluster sets it, once a task has named the site. The other sites' boxes stay equal.
+    site: Name | None = None
+
 
 class SiteGateways(Struct, frozen=True):
     """The gateways of a box's site."""

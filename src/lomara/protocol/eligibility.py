@@ -11,6 +11,7 @@ from lomara.protocol.box import (
     TENSOR_ORDER_FEATURE,
     Capacity,
 )
+from lomara.protocol.site_selection import is_site_selected
 from lomara.protocol.tasks import TaskSpec
 
 # Every box's capacity lists its site's approvals, so they are abbreviated. The cluster stores no
@@ -33,10 +34,16 @@ def has_code(capacity: Capacity, spec: TaskSpec) -> bool:
 
 
 def is_job_offered(
-    capacity: Capacity, spec: TaskSpec, tenants: Sequence[str], tasks: Sequence[str]
+    capacity: Capacity,
+    spec: TaskSpec,
+    tenants: Sequence[str],
+    tasks: Sequence[str],
+    *,
+    is_evaluation: bool = False,
 ) -> bool:
     return (
         spec.dataset in capacity.datasets
+        and is_site_selected(spec.get_site_selection(is_evaluation=is_evaluation), capacity.site)
         and has_code(capacity, spec)
         and (capacity.tenants is None or all(name in capacity.tenants for name in tenants))
         and not (capacity.withdrawals and is_withdrawn(capacity, tenants, tasks))

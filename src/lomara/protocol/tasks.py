@@ -11,6 +11,7 @@ from msgspec import Meta, Struct, field
 
 from lomara.protocol.limits import DEFAULT_MAX_NORM_RATIO
 from lomara.protocol.resources import GpuCount, MemoryMb, Resources
+from lomara.protocol.site_selection import SiteSelection, is_exclusion, validate_selection
 from lomara.protocol.values import (
     BundleDigest,
     Name,
@@ -114,6 +115,9 @@ class TaskSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     # What each lease reserves on its box. Only a box that declares as much can run the task.
     memory_mb: MemoryMb = 0
     gpus: GpuCount = 0
+    sites: SiteSelection | None = None  # Where it trains. None: at every site.
+    evaluation_sites: SiteSelection | None = None  # None: as `sites`.
+    min_sites: PositiveInt = 1  # The least number of distinct sites in a version.
 
     def __post_init__(self) -> None:
         if self.bits_per_parameter is not None and self.encoding != "quantized":
@@ -131,10 +135,32 @@ class TaskSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
                 "key `max_versions`: 0 makes a task that only evaluates; expected an "
                 "evaluation_box_count of at least 1, and no merge_family"
             )
+        self._check_sites()
         if self.best_metric not in (None, *STANDARD_SCALARS, *self.scalars):
             raise ValueError("key `best_metric`: expected loss, accuracy or a name in `scalars`")
         if self.best_metric not in (None, *STANDARD_SCALARS) and self.best_mode is None:
             raise ValueError("missing key `best_mode`: expected 'min' or 'max' for best_metric")
+
+    def _check_sites(self) -> None:
+        validate_selection("sites", self.sites)
+        validate_selection("evaluation_sites", self.evaluation_sites)
+        if self.evaluation_sites and not self.evaluation_box_count:
+            raise ValueError("key `evaluation_sites`: expected only with an evaluation_box_count")
+        if self.min_sites == 1:
+            return
+        if self.merge_family or self.max_versions == 0:
+            other = "merge_family" if self.merge_family else "max_versions = 0"
+            raise ValueError(f"key `min_sites`: expected 1 in a task with {other}")
+        if self.sites and not is_exclusion(self.sites) and len(set(self.sites)) < self.min_sites:
+            raise ValueError(
+                f"key `min_sites`: expected at most the {len(set(self.sites))} of `sites`, "
+                f"got {self.min_sites}"
+            )
+
+    def get_site_selection(self, *, is_evaluation: bool = False) -> SiteSelection | None:
+        if is_evaluation or self.max_versions == 0:
+            return self.evaluation_sites or self.sites
+        return self.sites
 
     def _check_privacy(self, privacy: PrivacySpec) -> None:
         for key in ("evaluation_box_count", "scalars", "best_metric", "merge_family"):

@@ -259,6 +259,8 @@ class JobState:
         """A box without samples of a member does not count toward that member's minimum."""
         current = self.job.open_round
         required_count = max(self.min_updates, current.min_box_count)
+        if missing_site_count := self.job.missing_site_count:
+            required_count = max(required_count, current.box_count + missing_site_count)
         for name in current.empty_boxes:
             empty_count = current.box_count - count_member_boxes(current, name)
             minimum = max(self._member_minimums.get(name, 0), current.min_box_count)
@@ -274,6 +276,16 @@ class JobState:
             own_count = self.count_available_boxes()
             fraction = own_count / max(own_count + current.remote.available_count, 1)
         return max(1, math.ceil(fraction * missing_count))
+
+    def needs_other_site(self, site: str, now: float) -> bool:
+        """Whether the open round is overdue, and only sites that it lacks can complete it."""
+        current, missing_count = self.job.open_round, self.job.missing_site_count
+        return (
+            missing_count > 0
+            and now >= self.end_time
+            and current.box_count + missing_count >= max(self.min_updates, current.min_box_count)
+            and site in current.all_sites
+        )
 
     def count_available_boxes(self) -> int:
         """Count this cell's eligible boxes that the open round lacks."""

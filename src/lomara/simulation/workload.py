@@ -14,6 +14,7 @@ from lomara.protocol.box import SuspendedCount
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.quantization import choose_default_rate
 from lomara.protocol.resources import GpuCount, MemoryMb
+from lomara.protocol.site_selection import SiteSelection
 from lomara.protocol.tasks import MAX_WORK_FRACTION, Encoding, TaskSpec
 from lomara.protocol.values import (
     Name,
@@ -137,6 +138,8 @@ class WorkloadTask(Table, frozen=True):
     bits_per_parameter: Annotated[float, Meta(ge=0.01, le=16)] | None = None
     memory_mb: MemoryMb = 0
     gpus: GpuCount = 0
+    sites: SiteSelection | None = None
+    min_sites: PositiveInt = 1
 
     @property
     def update_bytes(self) -> int:
@@ -325,6 +328,8 @@ def create_task_spec(workload: Workload, task: WorkloadTask) -> TaskSpec:
         max_work_fraction=task.max_work_fraction,
         encoding=task.encoding,
         bits_per_parameter=task.bits_per_parameter,
+        sites=task.sites,
+        min_sites=task.min_sites,
         merge_family=task.merge_family,
         merge_size=max(1, sum(other.start_seconds == task.start_seconds for other in family)),
         head_tensors=HEAD_TENSORS if task.merge_family else (),

@@ -170,6 +170,11 @@ def _check_datasets(run: Run, leases: LeaseColumns) -> Iterator[str]:
         for row in rows[np.flatnonzero(lacks_dataset[declarations[rows]])]:
             start = leases.starts[lease_indexes[row]]
             yield f"lease {start.lease} of {name} is on {start.box}, which lacks its dataset"
+        if task.sites is not None:
+            is_excluded = np.array([not task.can_train_at(box.site) for box in run.declarations])
+            for row in rows[np.flatnonzero(is_excluded[declarations[rows]])]:
+                start = leases.starts[lease_indexes[row]]
+                yield f"lease {start.lease} of {name} is on {start.box}, outside its `sites`"
 
 
 def check_contributions(run: Run, leases: LeaseColumns) -> Iterator[str]:

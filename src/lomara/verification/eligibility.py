@@ -71,6 +71,9 @@ def compute_eligibility(run: Run) -> Eligibility:
         for dataset in {task.dataset for task in tasks}
     }
     holds_dataset = np.array([holders[task.dataset] for task in tasks], bool)
+    for index, task in enumerate(tasks):
+        if task.sites is not None:
+            holds_dataset[index] &= np.array([task.can_train_at(box.site) for box in boxes], bool)
     megabits = np.array([task.mean_upload_mb * 8 for task in tasks])
     download_megabits = np.array([task.mean_download_mb * 8 for task in tasks])
     task_compute = np.array([task.compute_units for task in tasks])

@@ -70,6 +70,13 @@ class TaskStart(Line, tag="task_start"):
     download_mb: NonNegativeFloat | None = None
     memory_mb: NonNegativeInt = 0
     gpus: NonNegativeInt = 0
+    sites: tuple[str, ...] | None = None  # Those at which it trains, or else each as `!site`.
+    min_sites: NonNegativeInt = 1
+
+    def can_train_at(self, site: str) -> bool:
+        if self.sites and self.sites[0].startswith("!"):
+            return f"!{site}" not in self.sites
+        return self.sites is None or site in self.sites
 
     @property
     def mean_upload_mb(self) -> float:

@@ -7,6 +7,7 @@ from lomara.protocol.clock import ClusterClock
 from lomara.verification.history import FaultStart, VersionPublished
 from lomara.verification.outliers import list_counted_leases
 from lomara.verification.run import LeaseRecord, Run
+from lomara.verification.site_counts import has_min_sites
 
 MAX_AGGREGATION_SECONDS = 60.0  # Real seconds.
 
@@ -40,13 +41,15 @@ def check_overdue_rounds(run: Run) -> Iterator[str]:
         for pending in run.pending_lists:
             task = run.tasks[pending.task]
             overdue_time = pending.time - (task.max_staleness + 2) * task.round_seconds - margin
-            boxes = {
-                lease.start.box
+            leases = [
+                lease
                 for lease in list_counted_leases(run, pending)
                 if lease.ack_time is not None and lease.ack_time < overdue_time
-            }
+            ]
+            boxes = {lease.start.box for lease in leases}
+            has_boxes = len(boxes) >= max(1, task.min_updates)
             is_idle = max(recovery_time, publish_times.get(pending.task, -math.inf)) < overdue_time
-            if is_idle and len(boxes) >= max(1, task.min_updates):
+            if is_idle and has_boxes and has_min_sites(run, pending.task, leases):
                 yield (
                     f"{pending.task} has not published the updates of {len(boxes)} boxes at "
                     f"{pending.time:.3f}, which met its minimum before {overdue_time:.3f}"

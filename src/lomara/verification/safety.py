@@ -11,6 +11,7 @@ from lomara.protocol.clock import ClusterClock
 from lomara.verification.history import FaultStart, VersionPublished, VersionRead
 from lomara.verification.outliers import list_counted_leases
 from lomara.verification.run import LeaseRecord, Run
+from lomara.verification.site_counts import has_min_sites
 
 ROUNDING_TOLERANCE = 1e-6  # Relative, for sums of slices.
 # A version, or a grant without a commit_time, that a quorum committed just before a partition may
@@ -111,7 +112,8 @@ def _check_final_rounds(run: Run) -> Iterator[str]:
             if lease.ack_time is not None and lease.ack_time < stop_time
         ]
         box_count = _count_boxes(waiting, len(waiting))
-        if box_count >= max(1, run.tasks[pending.task].min_updates):
+        has_boxes = box_count >= max(1, run.tasks[pending.task].min_updates)
+        if has_boxes and has_min_sites(run, pending.task, waiting):
             yield (
                 f"{pending.task} stopped with waiting updates from {box_count} boxes, which meet "
                 "its minimum, but did not publish them"
@@ -175,6 +177,9 @@ def check_minimum(run: Run) -> Iterator[str]:
                 f"{version.task} version {version.version} has updates from {box_count} boxes; "
                 f"{min_updates=}"
             )
+        if not has_min_sites(run, version.task, manifest):
+            min_sites = run.tasks[version.task].min_sites
+            yield f"{version.task} version {version.version} has fewer sites than {min_sites=}"
 
 
 def _count_boxes(leases: Iterable[LeaseRecord | None], limit: int) -> int:

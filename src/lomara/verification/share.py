@@ -87,6 +87,12 @@ def compute_shares(
             exclusion = f"{box_count} boxes can run it, fewer than {min_updates=}"
             shares[name] = TaskShare(entitlement, None, None, exclusion)
             continue
+        if (min_sites := run.tasks[name].min_sites) > 1 and name not in published_tasks:
+            site_count = len({run.declarations[box].site for box in np.flatnonzero(is_eligible)})
+            if site_count < min_sites:
+                exclusion = f"{site_count} sites can run it, fewer than {min_sites=}"
+                shares[name] = TaskShare(entitlement, None, None, exclusion)
+                continue
         lease_sizes = eligibility.lease_slot_counts[is_eligible, index] * np.minimum(
             eligibility.lease_seconds[is_eligible, index], WINDOW_SECONDS
         )

@@ -84,6 +84,15 @@ def _describe_needed_rejections(
     )
 
 
+def _describe_missing_sites(state: ClusterState, task: Task, job: Job, share: ShareStatus) -> str:
+    idle_seconds = state.time - max(task.versions[-1].publish_time, job.demand_time)
+    if not job.missing_site_count or idle_seconds <= 2 * job.spec.round_seconds:
+        return ""
+    sites = sorted(job.open_round.all_sites)
+    progress = f"the round has {len(sites)} of min_sites={job.spec.min_sites} sites"
+    return _add_causes(f"after {idle_seconds:.0f} s, {progress}: {', '.join(sites)}", share)
+
+
 def describe_stall(
     state: ClusterState,
     task: Task,
@@ -117,8 +126,10 @@ def describe_stall(
         return _describe_evaluation_stall(state, task, job, share)
     required_count = max(spec.min_updates, current.min_box_count)
     member = find_member_below_minimum(state, job)
-    if job.demand != "train" or (current.box_count >= required_count and member is None):
+    if job.demand != "train":
         return ""
+    if current.box_count >= required_count and member is None:
+        return _describe_missing_sites(state, task, job, share)
     if share.eligible_box_count < required_count:
         supply = f"{share.eligible_box_count} can run it"
         return _add_causes(f"a version needs {required_count} boxes, and {supply}", share)

@@ -34,6 +34,7 @@ def set_declared_capacity(context: Context, box: Box, declared: Capacity) -> Non
         datasets=() if is_idle else declared.datasets,
         bundles=tuple(key for key in keys if declared.bundles is None or key in declared.bundles),
         withdrawals=rules.withdrawals,
+        site=box.site if box.site in context.state.named_sites else None,
     )
     is_unchanged = allowed == declared
     box.capacity, box.declared_capacity = (declared, None) if is_unchanged else (allowed, declared)

@@ -34,6 +34,7 @@ from lomara.core.tasks.administration import remove_task
 from lomara.core.tasks.changes import adopt_specs
 from lomara.core.tasks.frozen import get_frozen_key, set_frozen_blob
 from lomara.core.tasks.retention import apply_retention
+from lomara.core.tasks.sites import apply_site_selection
 from lomara.protocol.merge_patches import is_same_spec
 from lomara.protocol.tasks import TaskSpec
 
@@ -100,6 +101,7 @@ def _create_replica(context: Context, definition: JobDefinition, time_offset: fl
     if definition.has_sealed_round:  # It was sealed before this cell had a site.
         job.sealed_round = create_round(state)
         job.sealed_round.is_sent = True
+    apply_site_selection(context, job)
     return job
 
 

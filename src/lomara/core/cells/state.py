@@ -51,6 +51,7 @@ class RoundCount(Record):
     is_complete: bool = False  # With target_updates="all": it lacks no eligible box.
     # Of the sealed round too. Listed only while the job has an unreadable input.
     pending_sums: tuple[PendingSum, ...] = ()
+    sites: tuple[str, ...] = ()  # Of box_count, sorted. Listed only if min_sites exceeds 1.
 
 
 class Quota(Record):

@@ -83,7 +83,7 @@ def _is_task_admitted(spec: TaskSpec, capacity: Capacity) -> bool:
     return (
         capacity.compute_units >= spec.compute_units
         and capacity.uplink_mbps >= (spec.uplink_mbps or 0.0)
-        and is_job_offered(capacity, spec, (spec.tenant,), (spec.name,))
+        and is_job_offered(capacity, spec, (spec.tenant,), (spec.name,), is_evaluation=True)
     )
 
 

@@ -24,6 +24,7 @@ SHARED_KEYS = (
     "encoding",
     "bits_per_parameter",
     "max_versions",
+    "sites",
 )
 
 

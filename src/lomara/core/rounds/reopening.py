@@ -121,3 +121,14 @@ def rebuild_round(context: Context, job: Job, reopening: Reopening) -> None:
     rebuilt.serial = reopening.serial
     job.sealed_round, job.open_round = None, rebuilt
     job.reopening, job.remote_sums = reopening, ()
+    recount_sites(state, job)
+
+
+def recount_sites(state: ClusterState, job: Job) -> None:
+    """Recompute the open round's `sites` from its boxes, whose site may have moved away."""
+    current = job.open_round
+    current.sites = set()
+    if job.spec.min_sites > 1:
+        for name in current.boxes:
+            box = state.boxes.get(name)
+            current.sites.add(box.site if box else state.enrolled_boxes[name])

@@ -68,6 +68,7 @@ def advance_round(context: Context, job: Job) -> None:
     if (
         box_count < spec.min_updates
         or box_count < current.min_box_count
+        or job.missing_site_count
         or find_member_below_minimum(state, job)
     ):
         if may_decide and is_abort_due(state, job) and not is_minimum_uploaded(state, job):

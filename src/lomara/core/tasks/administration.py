@@ -31,6 +31,7 @@ from lomara.core.tasks.frozen import (
     release_frozen_blob,
 )
 from lomara.core.tasks.retention import list_versions, release_archives, release_version
+from lomara.core.tasks.sites import apply_site_selection
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.merge_patches import is_same_spec
 from lomara.protocol.tasks import TaskStatus
@@ -123,6 +124,7 @@ def _join_job(context: Context, task: Task, incumbent: Job | None) -> None:
         # A box gets no second lease of a task before it has released the revoked one.
         job.leases = dict(incumbent.leases)
         remove_job(context, incumbent)
+    apply_site_selection(context, job)
     refresh_demand(context, job, changed=True)
 
 

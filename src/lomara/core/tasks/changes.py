@@ -40,6 +40,7 @@ from lomara.core.state import ClusterState, Job, Task
 from lomara.core.tasks.bundles import check_bundle
 from lomara.core.tasks.count_limits import check_active_count
 from lomara.core.tasks.retention import apply_retention
+from lomara.core.tasks.sites import apply_site_selection
 from lomara.core.updates.empty import readmit_refused_boxes
 from lomara.core.updates.limits import review_limits
 from lomara.protocol.api import TaskChange
@@ -118,13 +119,14 @@ def count_earlier_evaluations(task: Task, spec: TaskSpec) -> int:
         return count
     is_mixed = task.spec.max_versions == 0 and count < spec.evaluation_box_count
     is_affected = is_mixed or spec.max_versions == 0
-    return count if is_affected and _is_lease_changed(task.spec, spec) else 0
+    is_changed = _is_lease_changed(task.spec, spec) or _is_evaluation_changed(task.spec, spec)
+    return count if is_affected and is_changed else 0
 
 
 def ends_evaluation_early(task: Task, plan: ChangePlan) -> bool:
     """Whether the change leaves the latest version with fewer results than evaluation_box_count."""
     latest, spec = task.versions[-1], plan.spec
-    is_changed = _is_lease_changed(task.spec, spec, _EVALUATION_KEYS)
+    is_changed = _is_evaluation_changed(task.spec, spec)
     return (
         (is_changed or latest.has_earlier_evaluations)
         and plan.from_version == latest.number + 1
@@ -194,7 +196,8 @@ def _check_last_version(state: ClusterState, job: Job, spec: TaskSpec) -> int:
         return 0
     min_updates = min(job.spec.min_updates, spec.min_updates)
     box_count = max(count_member_boxes(current, name) for name in job.tasks)
-    if box_count >= max(min_updates, current.min_box_count):
+    has_sites = not job.missing_site_count or len(current.all_sites) >= spec.min_sites
+    if has_sites and box_count >= max(min_updates, current.min_box_count):
         raise LomaraError(
             "conflict",
             f"version {number} of task {spec.name!r} already has {len(current.entries)} "
@@ -254,6 +257,11 @@ def _is_lease_changed(
     return is_changed or bool(create_patch(previous.config, spec.config))
 
 
+def _is_evaluation_changed(previous: TaskSpec, spec: TaskSpec) -> bool:
+    selections = {item.get_site_selection(is_evaluation=True) for item in (previous, spec)}
+    return len(selections) > 1 or _is_lease_changed(previous, spec, _EVALUATION_KEYS)
+
+
 def update_task(context: Context, task: Task, patch: Patch, from_version: int | None) -> None:
     state = context.state
     plan = plan_change(state, task, patch, from_version)
@@ -311,14 +319,15 @@ def adopt_specs(context: Context, job: Job, previous_specs: list[TaskSpec]) -> N
     readmit_refused_boxes(job)
     review_limits(context, job)
     job.open_round.due_time = None
-    if job.open_round.box_count < job.spec.min_updates:
+    apply_site_selection(context, job)
+    if job.open_round.box_count < job.spec.min_updates or job.missing_site_count:
         job.open_round.minimum_time = None
     pairs = zip(previous_specs, tasks, strict=True)
     if any(_is_lease_changed(spec, task.spec) for spec, task in pairs):
         job.empty_members = {}  # The new settings may select other samples.
         _revoke_latest_leases(context, job)
     for previous, task in zip(previous_specs, tasks, strict=True):
-        if _is_lease_changed(previous, task.spec, _EVALUATION_KEYS):
+        if _is_evaluation_changed(previous, task.spec):
             discard_evaluations(context, task)
         clear_failures(task)  # The change may repair what made `evaluate` fail.
     revoke_unusable_leases(context, job)

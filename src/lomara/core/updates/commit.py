@@ -148,6 +148,8 @@ def _add_sum(state: ClusterState, job: Job, report: SumStored, leases: list[Leas
         if has_affinity:
             _add_affinity(current, update, len(job.tasks))
     sites = [state.boxes[name].site for name in box_names]
+    if job.spec.min_sites > 1:
+        current.sites.update(sites)
     omitted_sites = _find_sites_without_mean(state, box_names)
     earlier_tenants: set[str] = set()
     for name in job.tasks:

@@ -49,7 +49,12 @@ def find_uploaded_boxes(state: ClusterState, job: Job) -> set[str]:
 
 
 def is_minimum_uploaded(state: ClusterState, job: Job) -> bool:
-    return max(_list_missing_counts(state, job, find_uploaded_boxes(state, job))) <= 0
+    uploaded_boxes = find_uploaded_boxes(state, job)
+    if job.missing_site_count:
+        sites = job.open_round.all_sites | {state.boxes[name].site for name in uploaded_boxes}
+        if len(sites) < job.spec.min_sites:
+            return False
+    return max(_list_missing_counts(state, job, uploaded_boxes)) <= 0
 
 
 def _is_job_offered_in_hours(box: Box, job: Job) -> bool:

@@ -57,6 +57,7 @@ def add_counts(counts: Sequence[RoundCount]) -> RoundCount:
         awaits_shared_lease=any(count.awaits_shared_lease for count in counts),
         is_complete=all(count.is_complete for count in counts),
         pending_sums=tuple(item for count in counts for item in count.pending_sums),
+        sites=tuple(sorted({site for count in counts for site in count.sites})),
     )
 
 
@@ -73,6 +74,7 @@ def _subtract_count(total: RoundCount, own: RoundCount, duplicate_count: int) ->
         available_count=total.available_count - own.available_count,
         held_count=total.held_count - own.held_count,
         uploaded_count=total.uploaded_count - own.uploaded_count,
+        sites=total.sites,
     )
 
 

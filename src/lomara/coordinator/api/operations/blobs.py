@@ -7,6 +7,12 @@ import msgspec
 from lomara.coordinator.api.calls import Action, Call, Change, Query
 from lomara.coordinator.api.operations.tasks import describe_misplaced_keys, hide_other_tenants
 from lomara.coordinator.api.operations.versions import select_version
+from lomara.coordinator.api.site_selection import (
+    check_site_names,
+    has_unnamed_sites,
+    list_site_warnings,
+    omit_unnamed_sites,
+)
 from lomara.core.blobs import get_blob
 from lomara.core.commands import SubmitTask
 from lomara.core.jobs.families import find_joinable_job
@@ -159,7 +165,9 @@ def submit_task(call: Call) -> Change:
     check_submission_limits(call.state, spec, command.info)
     scheduler, cluster = call.controller.scheduler, call.controller.cells.cluster_fleet
     sizes = estimate_job_sizes(spec, [command.info], model.size)
-    warnings = check_feasibility(scheduler, spec, *sizes, cluster)
+    check_site_names(call.state, spec)
+    warnings = list_site_warnings(call.state, spec)
+    warnings += check_feasibility(scheduler, omit_unnamed_sites(call.state, spec), *sizes, cluster)
     if obstacle := None if warnings else _find_family_obstacle(call, command):
         warnings.append(obstacle.description)
     warnings += describe_misplaced_keys(spec.config)
@@ -168,7 +176,9 @@ def submit_task(call: Call) -> Change:
     budget = command.info.privacy
     if budget and budget.last_version < (spec.max_versions or 0):
         warnings.append(f"the privacy budget ends the task at version {budget.last_version}")
-    outlook = forecast_outlook(scheduler, spec, *sizes, cluster)
+    outlook = None
+    if not has_unnamed_sites(call.state, spec):
+        outlook = forecast_outlook(scheduler, spec, *sizes, cluster)
     if outlook and obstacle:
         outlook = api.Outlook(0.0, 0.0, 0.0, obstacle.setting, [])
     # A repetition may list the tensors in another undeclared order, which changes its digest.

@@ -18,6 +18,7 @@ from lomara.protocol.eligibility import get_withdrawal_key
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.merge_patches import is_same_spec
 from lomara.protocol.site_api import SiteRules
+from lomara.protocol.site_selection import is_site_selected
 from lomara.protocol.spec_encoding import convert_to_table
 from lomara.protocol.tasks import TaskSpec
 
@@ -204,6 +205,10 @@ def list_cell_site_tasks(call: Call) -> site_api.SiteTaskList:
         if (
             task.status in ("running", "paused")
             and not _has_run(state, task, site)
+            and any(
+                is_site_selected(spec.get_site_selection(is_evaluation=is_evaluation), site)
+                for is_evaluation in (False, True)
+            )
             and any(
                 spec.dataset in datasets and (tenants is None or spec.tenant in tenants)
                 for datasets, tenants in offers

@@ -11,6 +11,11 @@ from lomara.coordinator.api.access import can_access_tenant
 from lomara.coordinator.api.calls import Action, Call, Change, Query
 from lomara.coordinator.api.name_validation import check_tenant_exists
 from lomara.coordinator.api.operations.versions import describe_version
+from lomara.coordinator.api.site_selection import (
+    check_site_names,
+    list_site_warnings,
+    omit_unnamed_sites,
+)
 from lomara.coordinator.api.stalls import describe_stall
 from lomara.coordinator.cells.task_counts import (
     TaskLoad,
@@ -148,6 +153,7 @@ def get_task(call: Call) -> api.TaskDetail:
             abort_count=job.abort_count,
             min_box_count=max(job.spec.min_updates, job.open_round.min_box_count),
             open_update_count=counts.open_update_count,
+            missing_site_count=job.missing_site_count,
         ),
         pending_count=sum(map(len, counts.pending_leases.values())),
         site_update_counts=counts.site_update_counts,
@@ -208,9 +214,12 @@ def update_task(call: Call) -> Change:
     check_change_limits(call.state, task, plan)
     scheduler, cluster = call.controller.scheduler, call.controller.cells.cluster_fleet
     sizes = job.download_bytes, estimate_upload_bytes(job, plan.spec)
-    warnings = check_feasibility(scheduler, plan.spec, *sizes, cluster)
+    check_site_names(call.state, plan.spec)
+    checked_spec = omit_unnamed_sites(call.state, plan.spec)
+    warnings = list_site_warnings(call.state, plan.spec)
+    warnings += check_feasibility(scheduler, checked_spec, *sizes, cluster)
     partners = (call.state.tasks[member] for member in job.tasks if member != name)
-    specs = [plan.spec, *(_find_previous_spec(call, x, plan.from_version) for x in partners)]
+    specs = [checked_spec, *(_find_previous_spec(call, x, plan.from_version) for x in partners)]
     obstacle = find_merged_obstacle(scheduler, specs, *sizes, cluster)
     if obstacle and not warnings:
         warnings.append(obstacle.description)
