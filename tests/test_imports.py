@@ -33,6 +33,7 @@ LAYERS = (
     "aggregator",
     "gateway",
     "coordinator",
+    "trial",
     "deployment",
     "verification",
     "simulation",

@@ -34,6 +34,7 @@ from lomara.cli import (
     site,
     status,
     task,
+    trial,
     usage,
     verify,
     weight,
@@ -50,6 +51,7 @@ app = typer.Typer(cls=RootGroup, no_args_is_help=True, pretty_exceptions_enable=
 bench_app = typer.Typer(no_args_is_help=True, help="Run a benchmark on this machine.")
 
 app.command("demo")(bench_workload.run_demo)
+app.command("try", cls=trial.TrialCommand)(trial.try_task)
 app.command("init")(init.initialize_cluster)
 app.command("node")(nodes.run_node)
 app.command("up")(nodes.start_cluster)

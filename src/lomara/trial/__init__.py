@@ -1,0 +1,1 @@
+"""A task's rounds on one machine, with the agent's trainer runner and no cluster."""

@@ -1,0 +1,18 @@
+"""What a trial finds."""
+
+from msgspec import Struct
+
+
+class TrialVersion(Struct):
+    number: int
+    metrics: dict[str, float] = {}  # From training, as in a VersionInfo.
+    evaluation: dict[str, float] = {}
+    non_finite_names: list[str] = []  # Of the scalars that a mean omits on some box.
+
+
+class TrialReport(Struct):
+    versions: list[TrialVersion]
+    train_seconds: float | None  # The median lease's, without the import. None: nothing trained.
+    import_seconds: float
+    update_bytes: dict[str, int]  # Of one update, by encoding.
+    warnings: list[str]
