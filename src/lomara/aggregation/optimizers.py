@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 import ml_dtypes
 import numpy as np
+from msgspec.structs import replace
 
 from lomara.aggregation.blocks import SUM_METADATA, check_format_version, map_ranges
 from lomara.aggregation.residuals import (
@@ -101,6 +102,7 @@ def aggregate_round(
     add_noise: _Noise | None = None,
     patch_bits: float | None = None,
     mean_staleness: float = 0.0,
+    work_scale: float = 1.0,
     allocate: Callable[[int], memoryview] = allocate_buffer,
     thread_count: int = 1,
 ) -> AggregationResult:
@@ -112,7 +114,8 @@ def aggregate_round(
     floating-point block of `total` to a noisy copy, and with it integer tensors do not change.
     head_rules has every member's own divisor and patterns, which apply to its head.
     Without `statistics`, the base of every update is `model`. With patch_bits, the result is
-    rounded to `model` plus a patch of about that many bits for each parameter.
+    rounded to `model` plus a patch of about that many bits for each parameter. work_scale
+    multiplies the mean delta of every tensor but the integers and the statistics.
     """
     if not 0 < total_weight < math.inf:
         raise ValueError(f"{total_weight=} must be positive and finite")
@@ -133,6 +136,7 @@ def aggregate_round(
             statistic_names.append(name)
         else:
             optimizers[name] = optimizer
+            rules[name] = replace(rules[name], total_weight=rules[name].total_weight / work_scale)
     history = None
     if statistics and statistic_names:
         history = BaseHistory(

@@ -223,6 +223,7 @@ class RoundAggregator:
             add_noise=partial(add_gaussian_noise, deviation=deviation) if deviation else None,
             patch_bits=order.patch_bits,
             mean_staleness=order.mean_staleness,
+            work_scale=order.work_scale,
             allocate=context.buffers.allocate,
             thread_count=THREADS_PER_OPERATION,
         )

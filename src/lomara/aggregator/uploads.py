@@ -112,6 +112,7 @@ def create_update(ticket: Ticket, request: Upload | SumMember, norm: float) -> U
     count = request.sample_count
     weight = float(min(count, ticket.max_sample_count))
     update = Update(ticket.lease, count, weight, norm, request.scalars, request.affinity)
+    update.work_fraction = request.work_fraction
     if request.member_sample_counts or ticket.max_sample_counts:
         update.members = _compute_member_weights(ticket, update, request.member_sample_counts or {})
     return update

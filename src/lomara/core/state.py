@@ -181,6 +181,7 @@ class ManifestEntry(Struct, gc=False, omit_defaults=True):
     members: dict[str, MemberWeight] | None = None  # As in its Update.
     undiscounted_weight: float = 0.0  # The Update's weight, if `members` is set.
     base_version: int = -1  # Never the default, so that every manifest has it.
+    work_fraction: float = 1.0  # As in its Update, within its lease's bounds.
 
     def get_member_weight(self, task: str) -> float:
         """Return the weight of the task's head, with the discounts that `weight` has."""

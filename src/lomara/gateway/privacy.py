@@ -108,6 +108,12 @@ def _compute_mean_norm(updates: Sequence[Update]) -> float:
     return float(np.average([update.norm for update in updates], weights=weights))
 
 
+def _compute_mean_work(updates: Sequence[Update]) -> float:
+    fractions = [update.work_fraction for update in updates]
+    mean = float(np.average(fractions, weights=[update.weight for update in updates]))
+    return min(max(mean, min(fractions)), max(fractions))  # Rounding must not change equal values.
+
+
 def compute_pooled_norm(updates: Sequence[Update]) -> float:
     """Return what each member of a sum counts as in the job's median norm.
 
@@ -140,6 +146,7 @@ def pool_updates(
     """
     min_box_count = min_box_count or len(updates)
     norm = _compute_mean_norm(updates)
+    work_fraction = _compute_mean_work(updates)
     reports = [(x.scalars, x.get_member_weight) for x in updates]
     scalars = _pool_scalars(reports, names, min_box_count)
     matrices = [update.affinity for update in updates if update.affinity is not None]
@@ -150,6 +157,7 @@ def pool_updates(
         replace(
             update,
             norm=norm,
+            work_fraction=work_fraction,
             scalars=own_scalars,
             affinity=None if update.affinity is None else affinity,
         )

@@ -59,6 +59,7 @@ def _describe_member(ticket: Ticket, update: link.Update) -> SumMember:
         update.scalars,
         update.affinity,
         update.member_sample_counts,
+        update.work_fraction,
     )
 
 
@@ -145,6 +146,7 @@ class GatewaySumWriter(SumWriter):
             ticket.text, slot.size, digest, update.sample_count, update.scalars, update.affinity
         )
         upload.member_sample_counts = update.member_sample_counts
+        upload.work_fraction = update.work_fraction
         try:
             await self._threads.run(
                 self._held.save_update, UpdateRecord(1, lease_id, upload, layout.header), slot

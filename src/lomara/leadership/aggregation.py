@@ -13,6 +13,7 @@ from lomara.core.rounds.learning_rates import (
     compute_recent_staleness,
     set_default_learning_rate,
 )
+from lomara.core.rounds.normalization import compute_work_scale
 from lomara.core.rounds.statistics import plan_statistics
 from lomara.core.state import ClusterState, Job, Round, Worker
 from lomara.core.tasks.frozen import find_job_frozen
@@ -325,6 +326,8 @@ class AggregationDispatcher:
         }
         if noise_deviation := compute_noise_deviation(self._state, job, sealed):
             manifest["noise_deviation"] = noise_deviation
+        if (work_scale := compute_work_scale(sealed.entries)) != 1:
+            manifest["work_scale"] = work_scale
         statistics = plan_statistics(self._state, job, sealed)
         if statistics and not statistics.base_weights:
             manifest["has_lost_base"] = True
@@ -345,6 +348,7 @@ class AggregationDispatcher:
             statistics=statistics,
             frozen=find_job_frozen(self._state, job),
             patch_bits=patch_bits,
+            work_scale=work_scale,
             mean_staleness=compute_mean_staleness(sealed.entries) if patch_bits else 0.0,
             has_unknown_variances=self._state.tasks[job.tasks[0]].info.has_unknown_statistics,
             tensor_orders=list_tensor_orders(self._state.tasks[name].spec for name in job.tasks),

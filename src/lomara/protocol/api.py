@@ -514,6 +514,7 @@ class ManifestUpdate(Struct):
     bundle: str | None = None  # The digest of the code that trained it.
     trunk_weight: float | None = None  # If set, `weight` applies only to the task's head_tensors.
     base_version: int | None = None  # Null if an earlier release averaged statistics as deltas.
+    work_fraction: float = 1.0  # The local work that its box reported.
 
 
 class IntegerLimits(Struct):
@@ -540,6 +541,7 @@ class Manifest(Struct):
     has_lost_base: bool = False  # The version keeps the previous one's normalization statistics.
     head_integer_limits: IntegerLimits | None = None  # Replaces integer_limits in head_tensors.
     rounding: VersionRounding | None = None
+    work_scale: float = 1.0  # The mean work_fraction by weight. It multiplies the mean delta.
 
 
 # Credentials.

@@ -140,6 +140,7 @@ class Release(Message, tag="release", forbid_unknown_fields=True, omit_defaults=
     patch_count: NonNegativeInt = 0  # Of the patches that gave the base model.
     upload_bytes: NonNegativeInt | None = None  # Only for a grant with `quantization`.
     work_fraction: PositiveFloat | None = None  # Done in train_seconds. Only with `work_bounds`.
+    is_work_fixed: bool = False  # Likewise: its trainer does not follow a SetWork.
 
     @property
     def active_seconds(self) -> float:

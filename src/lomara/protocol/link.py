@@ -531,6 +531,7 @@ class AggregateRound(Tagged, tag="MergeRound"):
     patch_bits: float | None = None  # For each parameter of the patch. None: round nothing.
     frozen: FrozenBlob | None = None
     mean_staleness: float = 0.0  # Of its updates, by weight. Set only with patch_bits.
+    work_scale: float = 1.0  # Multiplies the mean delta of every tensor that the optimizer changes.
 
 
 class ComposeJob(Tagged):

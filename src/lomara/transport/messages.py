@@ -87,6 +87,7 @@ class SumMember(Struct, forbid_unknown_fields=True, omit_defaults=True, gc=False
     affinity: Affinity | None
     # None: every head has the weight of the trunk in the sum.
     member_sample_counts: MemberSampleCounts | None = None
+    work_fraction: PositiveFloat = 1.0
 
 
 class PutSum(Request, tag="put_sum"):

@@ -158,6 +158,7 @@ class VersionPublished(Line, tag="version", omit_defaults=True):
     quality: float | None = None  # On held-out data.
     outliers: list[str] = []  # Only in histories of earlier releases, which reduced these weights.
     max_commit_time: float | None = None  # An upper bound, if commit_time is only a lower one.
+    work_scale: PositiveFloat = 1.0  # From the manifest. It multiplies the mean.
 
 
 class VersionRead(Line, tag="read"):

@@ -31,7 +31,7 @@ def check_models(run: Run) -> Iterator[str]:
         total_change = total_changes[version.task]
         mismatch = version.mismatch or _compare_sketches(run, version, math.hypot(*total_change))
         total_change[:] = map(sum, zip_longest(total_change, version.sketch or (), fillvalue=0.0))
-        if mismatch := mismatch or _compare_weights(run, version):
+        if mismatch := mismatch or _compare_weights(run, version) or _compare_work(run, version):
             yield f"the model of {version.task} version {version.version} is wrong: {mismatch}"
 
 
@@ -59,6 +59,18 @@ def _compare_weights(run: Run, version: VersionPublished) -> str | None:
     return find_outlier_mismatch(run, version, outlier_fractions)
 
 
+def _compare_work(run: Run, version: VersionPublished) -> str | None:
+    """Derive work_scale from the local work that the boxes recorded."""
+    leases = [run.leases.get(lease_id) for lease_id in version.leases]
+    fractions = [lease.work_fraction or 1.0 for lease in leases if lease is not None]
+    if not version.weights or len(fractions) != len(version.weights):
+        return None
+    expected = float(np.average(fractions, weights=version.weights))
+    if math.isclose(version.work_scale, expected, rel_tol=_WEIGHT_TOLERANCE):
+        return None
+    return f"it has work_scale {version.work_scale:g}; expected {expected:g}"
+
+
 def _compare_sketches(run: Run, version: VersionPublished, model_norm: float) -> str | None:
     """model_norm is that of the sketch of the previous model minus version 0."""
     if version.sketch is None or not version.weights:
@@ -75,6 +87,7 @@ def _compare_sketches(run: Run, version: VersionPublished, model_norm: float) ->
             return f"lease {lease_id} has weight {weight:g} for {lease.sample_count} samples"
         sketches.append(sketch)
     weights = np.array(version.weights) / (version.total_weight or sum(version.weights))
+    weights *= version.work_scale
     expected = weights @ np.array(sketches)
     norm = model_norm + weights @ np.linalg.norm(sketches, axis=1)
     tolerance = max(_ABSOLUTE_TOLERANCE, _NORM_TOLERANCE * norm)

@@ -36,6 +36,7 @@ class LeaseRecord(Struct, gc=False):
     upload_rates: list[tuple[float, float]] | None = None
     upload_bytes: int | None = None
     download_bytes: int | None = None
+    work_fraction: float | None = None  # Of an elastic lease's update.
 
 
 class Phase(Struct):
@@ -107,6 +108,7 @@ def index_history(events: Iterable[Event]) -> Run:
             if lease.outcome is None:
                 lease.end_time, lease.outcome = time, event.outcome
                 lease.sample_count, lease.sketch = event.sample_count, event.sketch
+                lease.work_fraction = event.work_fraction
                 lease.upload_rates = event.upload_rates
                 lease.upload_bytes, lease.download_bytes = event.upload_bytes, event.download_bytes
         elif type(event) is history.Ack:

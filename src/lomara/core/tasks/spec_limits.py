@@ -47,8 +47,8 @@ def check_change_limits(state: ClusterState, task: Task, plan: ChangePlan) -> No
             raise LomaraError(
                 "conflict",
                 f"task {name!r} may have running variances that are not recognized, so it needs "
-                "plain fedavg and max_staleness = 0; for other settings, pull its model and submit "
-                "it with key `variance_tensors`",
+                "plain fedavg, max_staleness = 0 and max_work_fraction = 1; for other settings, "
+                "pull its model and submit it with key `variance_tensors`",
             )
     if byte_count > measure_job_settings(state, job):
         check_settings_size(task.spec.name, byte_count)

@@ -13,6 +13,7 @@ from lomara.core.leases.lifecycle import (
     get_lease_jobs,
     revoke_lease,
 )
+from lomara.core.rounds.normalization import get_max_reported_fraction
 from lomara.core.rounds.sealing import advance_round
 from lomara.core.rounds.staleness import compute_discount
 from lomara.core.state import ClusterState, Job, Lease, ManifestEntry, Round, Sum
@@ -134,6 +135,7 @@ def _add_sum(state: ClusterState, job: Job, report: SumStored, leases: list[Leas
         job.contributors.update(box_names)
     first_task = state.tasks[job.tasks[0]]
     has_affinity = job.measure_affinity and leases[0].tasks == job.tasks
+    max_fraction = get_max_reported_fraction(job, leases)
     for update, lease, box_name in zip(report.updates, leases, box_names, strict=True):
         if rules := state.boxes[box_name].capacity.privacy:
             # The task may have lowered min_updates since the grant.
@@ -141,6 +143,8 @@ def _add_sum(state: ClusterState, job: Job, report: SumStored, leases: list[Leas
         sample_count = 1 if job.spec.privacy else update.sample_count
         entry = ManifestEntry(update.lease, sample_count, staleness, update.weight * scale)
         entry.base_version = base_version
+        if max_fraction is not None:
+            entry.work_fraction = min(update.work_fraction, max_fraction)
         entry.bundle = get_lease_record(state, lease, first_task).spec.bundle
         if update.members:
             entry.members, entry.undiscounted_weight = update.members, update.weight

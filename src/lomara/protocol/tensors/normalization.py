@@ -86,6 +86,7 @@ def needs_known_statistics(spec: TaskSpec) -> bool:
     is_plain_mean = spec.optimizer.name == "fedavg" and spec.optimizer.learning_rate in (None, 1)
     is_exact = spec.encoding == "native" and spec.privacy is None and spec.merge_family is None
     is_fresh = spec.max_staleness == 0 or spec.max_versions == 1
+    is_plain_mean &= spec.max_work_fraction == 1
     return spec.max_versions != 0 and not (is_plain_mean and is_exact and is_fresh)
 
 

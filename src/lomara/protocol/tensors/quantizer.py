@@ -261,6 +261,7 @@ def create_update_quantizer(
     statistic_names: Container[str] = (),
     *,
     allows_strides: bool = True,
+    work_fraction: float = 1.0,
 ) -> Quantizer:
     """Prepare to encode `trained` minus the safetensors file `model`, as encode_update does."""
     layout = parse_layout(model)
@@ -270,7 +271,8 @@ def create_update_quantizer(
         entry = layout.tensors[name]
         width = 2 if entry.dtype == "C64" else 1
         elements = slice(start // width, end // width)
-        delta = compute_delta(trained[name], view_tensor(model, entry), entry.dtype, elements)
+        base, divisor = view_tensor(model, entry), 1.0 if name in statistic_names else work_fraction
+        delta = compute_delta(trained[name], base, entry.dtype, elements, divisor)
         return delta.view(np.float32) if width == 2 else delta
 
     return Quantizer(layout, read_delta, statistic_names, allows_strides=allows_strides)

@@ -81,6 +81,7 @@ def encode_update(
     residual: Mapping[str, Array] | None = None,
     statistic_names: Container[str] = (),
     *,
+    work_fraction: float = 1.0,
     allocate_update: Callable[[int], memoryview] = allocate_buffer,
     allocate_residual: Callable[[int], memoryview] = allocate_buffer,
 ) -> EncodedUpdate:
@@ -89,6 +90,7 @@ def encode_update(
     `trained` must have exactly the model's tensor names and shapes, and finite values. A statistic
     has no residual: its value replaces the earlier ones, and with them their rounding errors.
     Besides what it allocates for the two safetensors files, it needs only a few MB.
+    The delta of each tensor but the integers and the statistics is divided by work_fraction.
     """
     if encoding == "quantized":
         raise ValueError("encoding 'quantized' needs create_update_quantizer")
@@ -117,7 +119,8 @@ def encode_update(
                 indices = scale_ranges[name][start // QUANTIZATION_GROUP_SIZE :]
                 scales = encoded_tensors[SCALES_TENSOR][indices.start : indices.stop]
             with np.errstate(all="ignore"):
-                delta = compute_delta(trained[name], base, entry.dtype, elements)
+                divisor = 1.0 if name in statistic_names else work_fraction
+                delta = compute_delta(trained[name], base, entry.dtype, elements, divisor)
                 if carried is not None:
                     delta += carried.reshape(-1)[elements]
                 decoded = _encode_block(delta, encoded_tensors[name][elements], scales)
@@ -164,12 +167,19 @@ def _is_compatible(dtype: str, entry: TensorEntry) -> bool:
     return dtype == entry.dtype or (_is_real_float(dtype) and _is_real_float(entry.dtype))
 
 
-def compute_delta(trained: Array, base: Array, dtype: str, elements: slice) -> Array:
-    """Return these elements of the flat difference, without a copy of the others."""
+def compute_delta(
+    trained: Array, base: Array, dtype: str, elements: slice, divisor: float = 1.0
+) -> Array:
+    """Return these elements of the flat difference, without a copy of the others.
+
+    `divisor` does not apply to integers.
+    """
     work_dtype = DTYPES["I64" if is_integer(dtype) else get_sum_dtype(dtype)]
     values = trained.reshape(-1) if trained.flags.c_contiguous else trained.flat
     delta: Array = values[elements].astype(work_dtype)
     delta -= base.reshape(-1)[elements].astype(work_dtype, copy=False)
+    if divisor != 1 and not is_integer(dtype):
+        delta /= divisor
     return delta
 
 

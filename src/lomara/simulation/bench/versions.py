@@ -124,7 +124,7 @@ class VersionObserver:
         if (digest := compute_digest(model)) != info.digest:
             line.mismatch = f"its bytes have digest {digest}, not {info.digest}"
         elif previous_number == number - 1 and updates:
-            line.total_weight = manifest.total_weight
+            line.total_weight, line.work_scale = manifest.total_weight, manifest.work_scale
             change = compute_model_sketch(model) - compute_model_sketch(previous_model)
             line.sketch = change.tolist()
             line.mismatch = self._checkers[task].check_version(
@@ -132,7 +132,7 @@ class VersionObserver:
                 model,
                 line.leases,
                 line.weights,
-                line.total_weight,
+                line.total_weight / line.work_scale,
                 manifest.rounding,
             )
         else:  # A recovery also discards the server's residual.
