@@ -68,7 +68,7 @@ def measure_tasks(options: argparse.Namespace, code: str, directory: Path) -> st
             time.sleep(0.1)
         total_seconds = time.monotonic() - start_time
         for name, step in steps.items():
-            for tensor in client.pull_model(name).tensors.values():
+            for tensor in client.pull_model(name).to_numpy().values():
                 np.testing.assert_array_equal(tensor, step * options.versions)
         lease_seconds = read_lease_seconds(log_path)
         output_paths = log_path.parent.glob("lomara-agent/trainer-logs/*")

@@ -393,11 +393,13 @@ async def run_blocked_check(directory, monkeypatch, initial_bytes=0, later_bytes
         await pool.close()
 
 
-LARGE_IMPORT_DELAYS_LEASE = pytest.mark.xfail(strict=True, raises=TimeoutError, reason="7.64")
+def set_available_bytes(monkeypatch, available_bytes):
+    monkeypatch.setattr("lomara.agent.site.pool.read_available_bytes", lambda: available_bytes)
 
 
-@pytest.mark.parametrize("size", [0, pytest.param(260 * 10**6, marks=LARGE_IMPORT_DELAYS_LEASE)])
-async def test_lease_does_not_wait_for_a_hung_check(tmp_path, monkeypatch, size):
+@pytest.mark.parametrize(("size", "available_bytes"), [(0, 0), (260 * 10**6, 2 * 10**9)])
+async def test_lease_does_not_wait_for_a_hung_check(tmp_path, monkeypatch, size, available_bytes):
+    set_available_bytes(monkeypatch, available_bytes)
     program = create_program(tmp_path, "working")
     async with run_blocked_check(tmp_path, monkeypatch, size) as (pool, check, _):
         async with asyncio.timeout(1):  # It can expire only if acquire_process suspends.
@@ -412,6 +414,7 @@ async def test_lease_does_not_wait_for_a_hung_check(tmp_path, monkeypatch, size)
 
 
 async def test_check_that_grows_beyond_the_process_limit_restarts_within_it(tmp_path, monkeypatch):
+    set_available_bytes(monkeypatch, 10**9)
     program = create_program(tmp_path, "working")
     async with run_blocked_check(tmp_path, monkeypatch, 0, 260 * 10**6) as (pool, check, check_id):
         async with asyncio.timeout(1):
@@ -424,3 +427,28 @@ async def test_check_that_grows_beyond_the_process_limit_restarts_within_it(tmp_
 
         await wait_until(check.done)
         assert check.result() is None
+
+
+@pytest.mark.parametrize("has_spare_memory", [True, False])
+async def test_first_import_continues_beside_another_lease(tmp_path, monkeypatch, has_spare_memory):
+    monkeypatch.setattr("lomara.agent.site.pool._MIN_EXEMPT_CHECK_BYTES", 0)
+    set_available_bytes(monkeypatch, 10**10 if has_spare_memory else 0)
+    install_trainer(tmp_path, 'while not Path("finish").exists(): time.sleep(0.01)')
+    (tmp_path / "code/working.py").write_text("def train(model, context): pass")
+    slow, working = (create_program(tmp_path, name) for name in ("main", "working"))
+    pool = TrainerPool(tmp_path)  # Its limit is one process.
+    try:
+        pool.release_process(importing := await pool.acquire_process(slow, 1, frozenset()))
+        other = await pool.acquire_process(working, 1, frozenset())
+        await other.wait_until_loaded()
+        other.request_count = 1
+        pool.release_process(other)
+        assert importing.is_alive == has_spare_memory
+        (tmp_path / "code/finish").touch()
+        pool.release_process(process := await pool.acquire_process(slow, 1, frozenset()))
+        await process.wait_until_loaded()
+
+        assert (process is importing) == has_spare_memory
+        assert not other.is_alive
+    finally:
+        await pool.close()

@@ -28,6 +28,7 @@ class ImportScenario(ScheduledScenario):
         self.processes = {box: Process(0.0) for box in boxes}
         self.trained_seconds, self.hung_datasets = Counter(), set()
         self.loaded_datasets = set()
+        self.first_imports = {}  # Unused processes beyond the limit, by box and dataset.
         super().__init__([1.0] * 3)
         self.start_leader()
 
@@ -48,10 +49,14 @@ class ImportScenario(ScheduledScenario):
         if process and now >= process.loaded_time:
             self.loaded_datasets.add(process.dataset)
         if process is None or process.dataset not in (None, dataset):
-            process = self.processes[lease.box] = Process(now + self.import_seconds)
+            process = self.first_imports.get((lease.box, dataset))
+            process = self.processes[lease.box] = process or Process(now + self.import_seconds)
+            if self.is_sandboxed and dataset not in self.loaded_datasets:
+                self.first_imports[lease.box, dataset] = process
         if now >= process.loaded_time or self.is_sandboxed:
             process.dataset = dataset
         if now >= process.loaded_time:
+            self.first_imports.pop((lease.box, dataset), None)
             self.trained_seconds[lease.id] += dataset not in self.hung_datasets
         timings = (0.01, now - lease.start_time) if self.has_timings else ()
         is_complete = lease.running and self.trained_seconds[lease.id] >= self.train_seconds
@@ -122,7 +127,6 @@ def test_leases_of_a_hung_trainer_stay_bounded(import_seconds, max_lease_seconds
         assert all(x.deadline - x.start_time <= max_lease_seconds for x in scenario.list_leases())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the remainder of 7.346")
 def test_sandboxed_bundle_finishes_its_first_import_beside_another():
     scenario = ImportScenario(15, has_timings=False)
     scenario.is_sandboxed = True

@@ -3,14 +3,17 @@
 import asyncio
 import os
 import time
+from collections.abc import Iterable
 from pathlib import Path
 
 from msgspec.structs import astuple
 
 from lomara.agent.site.cpus import CpuDemand, assign_cpus, count_cpus
+from lomara.agent.site.idle_timeouts import IdleTimeouts
 from lomara.agent.site.processes import TrainerProcess
 from lomara.agent.site.programs import Program
 from lomara.agent.site.sources import SourceFiles
+from lomara.agent.site.spare_memory import has_open_gpu, read_available_bytes
 from lomara.agent.site.throttling import CpuThrottle
 from lomara.agent.work import WorkError
 from lomara.protocol.box import Capacity
@@ -18,7 +21,7 @@ from lomara.runtime.concurrency import call_in_thread
 from lomara.runtime.files import read_last_line
 
 _MAX_LOG_BYTES = 16 << 20
-# For how long a process that was loaded for a lease is evicted last, until its first use.
+# For how long a process is kept until its first use. If a lease started it, it is evicted last.
 _FIRST_USE_SECONDS = 900.0
 # For how long a check's first import cannot be preempted. Each retry has twice as long, so a slow
 # import finishes and a hung one does not block the others.
@@ -26,8 +29,11 @@ _CHECK_TIME_SLICE_SECONDS = 10.0
 # A check that is preempted while a lease runs waits for this many of its time slices.
 _CHECK_BACKOFF_FACTOR = 4
 _CAPACITY_POLL_SECONDS = 0.05
-# Checks that would delay a lease are exempt from the process limit, up to this total of memory.
-_MAX_EXEMPT_CHECK_BYTES = 250 * 10**6
+# Checks and first imports that would delay a lease are exempt from the process limit, while their
+# total memory is under a fraction of what is available, within these bounds.
+_EXEMPT_MEMORY_FRACTION = 0.2
+_MIN_EXEMPT_CHECK_BYTES = 250 * 10**6
+_MAX_EXEMPT_CHECK_BYTES = 8 * 10**9
 _MEMORY_POLL_SECONDS = 0.25
 
 
@@ -36,11 +42,22 @@ async def _read_sources(program: Program) -> SourceFiles:
     return await call_in_thread(SourceFiles, Path(trainer.directory), Path(trainer.python))
 
 
+def _is_memory_spare(sizes: dict[TrainerProcess, int]) -> bool:
+    """Return whether processes of these sizes, in bytes, may exist beyond the process limit."""
+    total_bytes = sum(sizes.values())
+    if total_bytes >= _MAX_EXEMPT_CHECK_BYTES:
+        return False
+    return total_bytes < _MIN_EXEMPT_CHECK_BYTES or (
+        total_bytes < _EXEMPT_MEMORY_FRACTION * read_available_bytes()
+        and not any(has_open_gpu(process.list_process_ids()) for process in sizes)
+    )
+
+
 class TrainerPool:
     """Leases, checks and idle processes share the box's cores and one limit on their number.
 
     A process only ever serves one set of tenants and one dataset, whose samples it may cache.
-    An idle one is stopped once it is loaded.
+    An idle one is stopped once it is loaded, and killed when its tasks get no more leases.
     """
 
     def __init__(self, log_directory: Path) -> None:
@@ -53,7 +70,10 @@ class TrainerPool:
         self._idle: list[TrainerProcess] = []  # Least recently used first.
         self._newest: dict[str, TrainerProcess] = {}  # Of each unsandboxed program, by log name.
         self._max_load_seconds: dict[tuple[str, ...], float] = {}  # By TrainerPolicy.
-        self._exempt_checks: dict[TrainerProcess, int] = {}  # Each one's last memory_bytes.
+        self._idle_timeouts = IdleTimeouts()
+        self._idle_timers: dict[TrainerProcess, asyncio.TimerHandle] = {}
+        self._exempt: dict[TrainerProcess, int] = {}  # Each one's last memory_bytes.
+        self._exemption_timer: asyncio.TimerHandle | None = None
         self._oversized_log_names: set[str] = set()  # Of the checks that outgrew their exemption.
         self._throttle = CpuThrottle()
         self._waiting_lease_count = 0
@@ -104,7 +124,8 @@ class TrainerPool:
         try:
             while not (process := await self._take_idle_process(program, thread_count, tenants)):
                 # Without a check, only leases are left, and the box has admitted them all.
-                if self._evict_processes(is_for_lease=True) or not self._list_counted_checks():
+                has_vacancy = self._evict_processes(is_for_lease=True)
+                if has_vacancy or not self._list_counted(self._checking):
                     process = self._start_process(program, thread_count, log_path, sources)
                     break
                 await asyncio.sleep(_CAPACITY_POLL_SECONDS)
@@ -112,6 +133,8 @@ class TrainerPool:
             self._waiting_lease_count -= 1
         process.tenants, process.dataset_settings = tenants, program.dataset_settings
         process.task_directories.update(program.task_directories)
+        process.lease_directories = list(program.task_directories.values())
+        self._idle_timeouts.record_lease_start(process.lease_directories, time.monotonic())
         self.set_compute_units(process, compute_units)
         return process
 
@@ -124,17 +147,28 @@ class TrainerPool:
         """Take back a process in any state."""
         self._leased.pop(process, None)
         self._idle.append(process)
-        if not process.request_count:
+        now = time.monotonic()
+        self._idle_timeouts.record_lease_end(process.lease_directories, now)
+        if process.request_count:
+            directories = process.task_directories.values()
+            timeout_seconds = self._idle_timeouts.get_timeout_seconds(directories, now)
+        else:
             process.task_directories.clear()  # It has seen nothing of any task.
+            timeout_seconds = _FIRST_USE_SECONDS
+        self._idle_timers[process] = asyncio.get_running_loop().call_later(
+            timeout_seconds, self._discard_process, process
+        )
         if process.is_loaded:
             process.set_cpus([])  # The scan that stops the tree also serves the next check.
-        # Descendants end with the lease that started them, and the trainer may depend on them.
-        if process.has_new_descendants():
+        # A stray process ends with the lease that started it, and the trainer may depend on it.
+        if process.has_stray_descendant():
             process.kill()
         self._enforce_limits()
 
     async def close(self) -> None:
-        processes, self._idle = self._idle, []
+        processes = list(self._idle)
+        for process in processes:
+            self._discard_process(process)
         await asyncio.gather(*(process.stop() for process in processes))
         self._throttle.close()
 
@@ -155,7 +189,7 @@ class TrainerPool:
             return False
         finally:
             self._checking.pop(process, None)
-            is_exempt = self._exempt_checks.pop(process, None) is not None
+            is_exempt = self._exempt.pop(process, None) is not None
             if is_exempt and self._count_processes() >= self._max_process_count:
                 process.kill()
             self.release_process(process)
@@ -165,7 +199,9 @@ class TrainerPool:
         self, program: Program, thread_count: int, tenants: frozenset[str]
     ) -> TrainerProcess | None:
         while process := self._find_idle_process(program, thread_count, tenants):
-            self._idle.remove(process)
+            if process in self._exempt:
+                self._evict_processes(is_for_lease=True)  # It is about to count again.
+            self._remove_idle_process(process)
             self._leased[process] = 0.0  # It counts toward the limit, and nothing else takes it.
             try:
                 if await process.check_reusable():
@@ -182,6 +218,7 @@ class TrainerPool:
     ) -> TrainerProcess | None:
         """A process never serves two tasks of one name, under which it may have cached state."""
         directories = program.task_directories.items()
+        lease_directories = list(program.task_directories.values())
         suitable = [
             process
             for process in reversed(self._idle)
@@ -189,64 +226,78 @@ class TrainerPool:
             and (process.tenants == tenants or not process.request_count)
             and (process.dataset_settings == program.dataset_settings or not process.request_count)
             and all(process.task_directories.get(name, path) == path for name, path in directories)
+            and (process.lease_directories == lease_directories or not process.has_job_files)
         ]
-        return min(suitable, key=lambda x: (not x.is_loaded, not x.request_count), default=None)
+
+        def get_rank(process: TrainerProcess) -> tuple[bool, ...]:
+            """A process that has served these tasks may have cached something for them."""
+            has_served_tasks = directories <= process.task_directories.items()
+            return process.is_loaded, has_served_tasks, process.request_count > 0
+
+        return max(suitable, key=get_rank, default=None)
 
     def _evict_processes(self, *, is_for_lease: bool) -> bool:
         """Kill processes until one more is within the limit, and return whether it is."""
         self._discard_dead_processes()
         now = time.monotonic()
         # Evicting a process before its first lease would repeat a slow import for ever.
+        idle = self._list_counted(self._idle)
         unused = [
             process
-            for process in self._idle
+            for process in idle
             if process.tenants is not None
             and not process.request_count
             and process.start_time > now - _FIRST_USE_SECONDS
         ]
-        candidates = [process for process in self._idle if process not in unused]
+        candidates = [process for process in idle if process not in unused]
         if is_for_lease:
-            for process in self._list_counted_checks():
+            first_imports = [process for process in unused if process.is_first_import]
+            for process in (*self._list_counted(self._checking), *first_imports):
                 if self._count_processes() - len(candidates) >= self._max_process_count:
-                    self._exempt_check(process)
-        candidates += [x for x in self._list_counted_checks() if self._checking[x] < now]
+                    self._exempt_process(process)
+        candidates += [x for x in self._list_counted(self._checking) if self._checking[x] < now]
         if is_for_lease:
-            candidates += sorted(unused, key=lambda process: -process.start_time)
+            candidates += sorted(self._list_counted(unused), key=lambda x: -x.start_time)
         excess_count = max(0, self._count_processes() + 1 - self._max_process_count)
         for process in candidates[:excess_count]:
             self._discard_process(process)
         return excess_count <= len(candidates)
 
-    def _exempt_check(self, process: TrainerProcess) -> bool:
-        """Start or renew the check's exemption if its memory allows, and return whether it does."""
-        if process.program.log_name in self._oversized_log_names:
+    def _exempt_process(self, process: TrainerProcess) -> bool:
+        """Start or renew its exemption if its memory allows, and return whether it does."""
+        if process in self._checking and process.program.log_name in self._oversized_log_names:
             return False
-        sizes = self._exempt_checks | {process: process.measure_usage().memory_bytes}
-        if sum(sizes.values()) >= _MAX_EXEMPT_CHECK_BYTES:
-            self._oversized_log_names.add(process.program.log_name)
+        sizes = self._exempt | {process: process.measure_usage().memory_bytes}
+        if not _is_memory_spare(sizes):
+            if process in self._exempt and process in self._checking:
+                self._oversized_log_names.add(process.program.log_name)
             return False
-        self._exempt_checks = sizes
-        asyncio.get_running_loop().call_later(_MEMORY_POLL_SECONDS, self._renew_exemption, process)
+        self._exempt = sizes
+        if self._exemption_timer is None:
+            self._exemption_timer = asyncio.get_running_loop().call_later(
+                _MEMORY_POLL_SECONDS, self._renew_exemptions
+            )
         return True
 
-    def _renew_exemption(self, process: TrainerProcess) -> None:
-        if process not in self._exempt_checks or self._exempt_check(process):
-            return
-        has_vacancy = self._evict_processes(is_for_lease=False)
-        del self._exempt_checks[process]
-        if not has_vacancy:
-            self._discard_process(process)
+    def _renew_exemptions(self) -> None:
+        self._exemption_timer = None
+        for process in list(self._exempt):
+            if process in self._exempt and not self._exempt_process(process):
+                has_vacancy = self._evict_processes(is_for_lease=False)
+                if self._exempt.pop(process, None) is not None and not has_vacancy:
+                    self._discard_process(process)
 
-    def _list_counted_checks(self) -> list[TrainerProcess]:
-        return [process for process in self._checking if process not in self._exempt_checks]
+    def _list_counted(self, processes: Iterable[TrainerProcess]) -> list[TrainerProcess]:
+        return [process for process in processes if process not in self._exempt]
 
     def _count_processes(self) -> int:
-        return len(self._leased) + len(self._list_counted_checks()) + len(self._idle)
+        return len(self._list_counted((*self._leased, *self._checking, *self._idle)))
 
     def _enforce_limits(self) -> None:
         self._discard_dead_processes()
-        while self._idle and self._count_processes() > self._max_process_count:
-            self._discard_process(self._idle[0])
+        excess_count = max(0, self._count_processes() - self._max_process_count)
+        for process in self._list_counted(self._idle)[:excess_count]:
+            self._discard_process(process)
         self._update_cpus()
 
     def _update_cpus(self) -> None:
@@ -266,6 +317,8 @@ class TrainerPool:
         self, program: Program, thread_count: int, log_path: Path, sources: SourceFiles
     ) -> TrainerProcess:
         process = TrainerProcess(program, thread_count, log_path, sources)
+        # Once the code has loaded, `slow_import` gets its leases the time for another import.
+        process.is_first_import = bool(program.private_tasks) or not self.has_loaded(program, 0.0)
         process.add_load_callback(lambda: self._finish_load(process))
         if program.sandbox is None:
             self._newest[program.log_name] = process
@@ -282,8 +335,14 @@ class TrainerPool:
 
     def _discard_process(self, process: TrainerProcess) -> None:
         if self._checking.pop(process, None) is None:
-            self._idle.remove(process)
+            self._remove_idle_process(process)
+        self._exempt.pop(process, None)
         process.kill()
+
+    def _remove_idle_process(self, process: TrainerProcess) -> None:
+        self._idle.remove(process)
+        self._idle_timers.pop(process).cancel()
+        self._exempt.pop(process, None)
 
     def _prepare_log(self, program: Program) -> Path:
         self._log_directory.mkdir(mode=0o700, exist_ok=True)  # A site may have deleted it.

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import json
+import logging
 import os
 import socket
 import subprocess
@@ -15,15 +16,19 @@ from typing import NamedTuple
 import msgspec
 import psutil
 
+from lomara.agent.site.descendants import has_stray_process
 from lomara.agent.site.output import OutputRelay
 from lomara.agent.site.programs import Program
-from lomara.agent.site.sandbox import receive_outputs, send_inputs
+from lomara.agent.site.sandbox import TEMPORARY_DIRECTORY, receive_outputs, send_inputs
 from lomara.agent.site.sources import SourceFiles
+from lomara.agent.site.state_mounts import StateMounts
 from lomara.agent.training.messages import WorkReply, WorkRequest
 from lomara.agent.work import WorkError
 from lomara.runtime.concurrency import call_in_thread
 from lomara.runtime.files import delete_directory
 from lomara.runtime.process_trees import ProcessTree, continue_on_close, create_subreaper_command
+
+logger = logging.getLogger(__name__)
 
 _THREAD_VARIABLES = ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS")
 _MAX_REPLY_BYTES = 16 << 20
@@ -31,19 +36,6 @@ _LOAD_TIMEOUT_SECONDS = 900.0
 _LIVENESS_POLL_SECONDS = 0.2
 _PIN_INTERVAL_SECONDS = 1.0  # A trainer or its libraries may change their CPU affinity.
 _EXIT_POLL_SECONDS = 0.005
-
-
-def _is_multiprocessing_server(process_id: int) -> bool:
-    """multiprocessing starts these idle processes on first use, and a trainer cannot end them."""
-    with contextlib.suppress(OSError):
-        arguments = Path(f"/proc/{process_id}/cmdline").read_bytes()
-        if b"from multiprocessing.forkserver import " in arguments:
-            # The server's workers are its children, and have its arguments.
-            status = Path(f"/proc/{process_id}/stat").read_bytes()
-            parent_id = int(status.rpartition(b")")[2].split()[1])
-            return Path(f"/proc/{parent_id}/cmdline").read_bytes() != arguments
-        return b"\0from multiprocessing.resource_tracker import " in arguments
-    return False
 
 
 class ResourceUsage(NamedTuple):
@@ -65,12 +57,17 @@ class TrainerProcess:
         self.tenants: frozenset[str] | None = None  # Those of its last lease.
         self.dataset_settings = ""  # Those of its last lease.
         self.task_directories: dict[str, Path] = {}  # Of the tasks that it has served, by name.
+        self.lease_directories: list[Path] = []  # Those of its last lease's tasks.
+        self.has_job_files = False  # That lease's job has changed a file in the sandbox's /tmp.
+        self.is_first_import = False  # If it is evicted, no later lease gets more time to import.
         self.request_count = 0
         self.load_seconds = 0.0  # Set when the trainer is loaded.
         self._sources = sources
         self.cpus: list[int] = []
         self._pin_time = self.start_time
         self._import_process_ids: set[int] = set()  # The tree when the trainer was loaded.
+        self._worker_ids: set[int] = set()  # As in the last reply.
+        self._state_mounts: StateMounts | None = None
         self._channel, child_channel = socket.socketpair()
         self._channel.setblocking(False)
         environment = {key: value for key, value in os.environ.items() if key != "LOMARA_TOKEN"}
@@ -130,10 +127,14 @@ class TrainerProcess:
         """Return whether its import failed, or no longer shows that the installed code loads."""
         return self._has_load_failed or self._sources.has_replaced_file()
 
-    def has_new_descendants(self) -> bool:
-        """Return whether a process that a request started is still alive."""
-        process_ids = self._list_process_ids() if self.request_count else set()
-        return not all(map(_is_multiprocessing_server, process_ids - self._import_process_ids))
+    def has_stray_descendant(self) -> bool:
+        """Return whether a process that a request started is alive, and is not a worker."""
+        entries = self._tree.list_descendants() if self.request_count and self.is_alive else []
+        return has_stray_process(entries, self._import_process_ids, self._worker_ids)
+
+    def list_process_ids(self) -> set[int]:
+        entries = self._tree.list_descendants() if self.is_alive else []
+        return {entry.process_id for entry in entries if not entry.is_zombie}
 
     def add_load_callback(self, callback: Callable[[], None]) -> None:
         self._loading.add_done_callback(lambda _: callback())
@@ -151,6 +152,9 @@ class TrainerProcess:
         await self.wait_until_loaded()
         self.request_count += 1
         try:
+            if self.program.sandbox is not None and self.program.sandbox.state_root is not None:
+                await self._mount_state_directories(request.state_directories)
+                request = msgspec.structs.replace(request, watched_directory=TEMPORARY_DIRECTORY)
             if (directory := self._exchange_directory) is None:
                 reply = await self._send_request(request)
             else:
@@ -161,6 +165,8 @@ class TrainerProcess:
         except BaseException:
             await self.stop()
             raise
+        self._worker_ids = set(reply.worker_ids)
+        self.has_job_files |= reply.has_changed_files
         if request.train and (reply.error_type or reply.member_error_type):
             await self.stop()
         if reply.error_type is None:
@@ -210,6 +216,9 @@ class TrainerProcess:
             self._tree.kill_descendants()
         self._is_killed = True
         self._parent_link.close()
+        if self._state_mounts is not None:
+            self._state_mounts.close()
+            self._state_mounts = None
         if self._exchange_directory is not None:
             delete_directory(self._exchange_directory)
         self._loading.add_done_callback(lambda _: self._channel.close())
@@ -230,9 +239,16 @@ class TrainerProcess:
         if self.is_alive:
             self._tree.pin_threads(self.cpus)
 
-    def _list_process_ids(self) -> set[int]:
-        entries = self._tree.list_descendants() if self.is_alive else []
-        return {entry.process_id for entry in entries if not entry.is_zombie}
+    async def _mount_state_directories(self, paths: list[str]) -> None:
+        try:
+            if self._state_mounts is None:
+                root_id, entries = self._process.pid, self._tree.list_descendants()
+                bubblewrap_id = next((x.process_id for x in entries if x.parent_id == root_id), -1)
+                self._state_mounts = StateMounts(bubblewrap_id, self._tree)
+            await self._state_mounts.set_directories(paths)
+        except OSError as error:
+            logger.warning("cannot give the sandbox its state directories: %s", error)
+            raise WorkError("trainer_exited") from error
 
     def _restart_load_timeout(self) -> None:
         timeout = self._load_timeout
@@ -253,7 +269,7 @@ class TrainerProcess:
         if error_type is not None:
             self._has_load_failed = True
             self.kill()
-        self._import_process_ids = self._list_process_ids()
+        self._import_process_ids = self.list_process_ids()
         self.load_seconds = time.monotonic() - self.start_time
         return error_type
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import logging
 import os
 import re
 import shutil
@@ -9,7 +10,7 @@ import subprocess
 import tempfile
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 
 import msgspec
@@ -25,10 +26,13 @@ from lomara.agent.site.sandbox import (
     Sandbox,
     list_python_path,
 )
+from lomara.agent.site.state_mounts import find_mount_error
 from lomara.agent.site.storage import StateDirectory
 from lomara.agent.work import WorkError
 from lomara.protocol.box import Grant
 from lomara.protocol.eligibility import get_bundle_key
+
+logger = logging.getLogger(__name__)
 
 _CHECK_TIMEOUT_SECONDS = 120.0
 _SANDBOX_ADVICE = "bundles need the package bubblewrap and unprivileged user namespaces"
@@ -64,6 +68,7 @@ class Program:
     sandbox: Sandbox | None = None
     task_directories: dict[str, Path] = field(default_factory=dict, compare=False)  # By task name.
     dataset_settings: str = field(default="", compare=False)  # Its name, path and options.
+    private_tasks: tuple[Path, ...] = ()  # A private task's bundle shares no process with another.
 
 
 class Programs:
@@ -74,6 +79,7 @@ class Programs:
         # A dataset's mount may hang, which must not use up the event loop's default threads.
         self._executor = ThreadPoolExecutor(1)
         self._executor_key: object = None
+        self._can_share_sandboxes = False  # Whether a running sandbox can get another task's files.
 
     async def prepare_program(self, grant: Grant, policy: Policy) -> tuple[Program, list[Path]]:
         """Return the program and each member's state directory."""
@@ -91,15 +97,24 @@ class Programs:
             entry=entry, directory=str(code_directory.resolve()), python=rules.python
         )
         log_name = f"bundle-{get_bundle_key(digest)}-{grant.dataset}"
+        private_tasks = tuple(directories) if grant.privacy else ()
+        program = Program(log_name, trainer, None, by_task, settings, private_tasks=private_tasks)
         if not rules.sandbox:
-            return Program(log_name, trainer, None, by_task, settings), directories
+            return program, directories
         data_path = policy.datasets[grant.dataset].path
         hidden_paths = [item.path for item in policy.datasets.values() if item.path]
         read_paths = [trainer.directory, *filter(None, [data_path])]
         if frozen_path := get_frozen_path(self._state.cache, grant):
             read_paths.append(str(frozen_path.parent))
-        sandbox = await self._create_sandbox(rules, hidden_paths, read_paths, directories)
-        return Program(log_name, trainer, sandbox, by_task, settings), directories
+        state_root = self._state.task_root.resolve()
+        is_shared = self._can_share_sandboxes and not private_tasks
+        # A site may have linked a task's directory to another disk.
+        if is_shared and all(directory.is_relative_to(state_root) for directory in directories):
+            sandbox = await self._create_sandbox(rules, hidden_paths, read_paths, [])
+            sandbox = replace(sandbox, state_root=state_root)
+        else:
+            sandbox = await self._create_sandbox(rules, hidden_paths, read_paths, directories)
+        return replace(program, sandbox=sandbox), directories
 
     async def find_bundle_error(self, rules: BundlePolicy) -> str | None:
         """Return why no bundle could run under `rules`."""
@@ -124,6 +139,9 @@ class Programs:
                 await _run_check([*prefix, *command], sandbox.create_environment())
             except WorkError as error:
                 return f"the sandbox does not start ({error}); {_SANDBOX_ADVICE}"
+        if mount_error := await find_mount_error(sandbox, rules.python):
+            logger.warning("each task of a bundle needs its own process: %s", mount_error)
+        self._can_share_sandboxes = mount_error is None
         return None
 
     async def _create_sandbox(

@@ -19,6 +19,7 @@ from lomara.agent.training.messages import (
 from lomara.agent.work import WorkError
 
 SANDBOX_PROGRAM = "bwrap"
+TEMPORARY_DIRECTORY = "/tmp"
 # What an interpreter and its libraries need, where it exists.
 SYSTEM_PATHS = (
     *("/usr/bin", "/usr/lib", "/usr/lib64", "/usr/libexec", "/usr/share", "/usr/include"),
@@ -30,7 +31,7 @@ NETWORK_PATHS = ("/etc/resolv.conf", "/etc/hosts", "/etc/nsswitch.conf", "/etc/s
 
 _ISOLATION_OPTIONS = (
     *("--unshare-all", "--unshare-user", "--cap-drop", "ALL", "--die-with-parent"),
-    *("--hostname", "lomara", "--proc", "/proc", "--dev", "/dev", "--tmpfs", "/tmp"),
+    *("--hostname", "lomara", "--proc", "/proc", "--dev", "/dev", "--tmpfs", TEMPORARY_DIRECTORY),
 )
 _INHERITED_VARIABLES = ("PATH", "LANG", "LD_LIBRARY_PATH", "CUDA_VISIBLE_DEVICES")
 _PREVIOUS_RESIDUAL_FILE_NAME = "previous-residual.safetensors"
@@ -44,6 +45,9 @@ class Sandbox:
     has_network: bool
     user_base: str  # The interpreter's, which it would otherwise derive from HOME.
     exchange_root: Path  # Where each process gets a directory for its leases' files.
+    # An empty directory, in which each lease's state directories are mounted for that lease.
+    # None: file_system has them, so the sandbox serves one job.
+    state_root: Path | None = None
 
     def create_command(self, exchange_directory: Path, working_directory: str) -> list[str]:
         """Return the arguments that precede the trainer's own."""
@@ -51,6 +55,7 @@ class Sandbox:
         network_options = ["--share-net"] if self.has_network else []
         options = [*_ISOLATION_OPTIONS, *network_options, *self.file_system.mount_options]
         options += ["--bind", str(exchange_directory), str(exchange_directory)]
+        options += [] if self.state_root is None else ["--tmpfs", str(self.state_root)]
         options += self.file_system.remount_options
         return [program, *options, "--chdir", working_directory, "--"]
 
@@ -58,7 +63,8 @@ class Sandbox:
         """The agent's other variables may hold secrets."""
         inherited = {key: os.environ[key] for key in _INHERITED_VARIABLES if key in os.environ}
         inherited["PYTHONPATH"] = os.pathsep.join(list_python_path())
-        return {**inherited, "HOME": "/tmp", "USER": "lomara", "PYTHONUSERBASE": self.user_base}
+        inherited["HOME"] = TEMPORARY_DIRECTORY
+        return {**inherited, "USER": "lomara", "PYTHONUSERBASE": self.user_base}
 
 
 def list_python_path() -> list[str]:

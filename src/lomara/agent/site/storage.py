@@ -107,6 +107,7 @@ class StateDirectory:
         self.exchange_directory = path / "sandboxes"
         self._residual_root = path / "residuals"
         self._tasks = TaskDirectories(path, self.egress_log_path)
+        self.task_root = self._tasks.root
         self._grants: dict[Path, Grant] = {}  # By the directory of each unclosed lease.
         for directory in (path, self.log_directory, self._lease_root, self._residual_root):
             create_state_directory(directory)

@@ -16,10 +16,16 @@ import traceback
 import msgspec
 
 from lomara.agent.training.execution import Execution, get_error_type
-from lomara.agent.training.loading import is_forked_child, load_trainer
+from lomara.agent.training.leftovers import list_worker_ids, read_file_signatures
+from lomara.agent.training.loading import Trainer, is_forked_child, load_trainer
 from lomara.agent.training.messages import WorkReply, WorkRequest
 from lomara.agent.training.sources import ImportRecorder
 from lomara.runtime.process_trees import ProcessTree
+
+_RELAUNCH_ERROR = (
+    "the trainer ran its process's main module again, which is the agent's launcher and cannot "
+    'train; start other processes with multiprocessing, in Lightning with strategy="ddp_spawn"'
+)
 
 
 def _read_requests(channel: socket.socket, requests: queue.SimpleQueue[bytes]) -> None:
@@ -43,7 +49,23 @@ def _send_reply(channel: socket.socket, reply: WorkReply, imports: ImportRecorde
     channel.sendall(msgspec.json.encode(reply) + b"\n")
 
 
+def _serve_request(trainer: Trainer, request: WorkRequest) -> WorkReply:
+    directory = request.watched_directory
+    signatures = directory and read_file_signatures(directory)
+    try:
+        reply = Execution(trainer, request).run()
+    except BaseException as error:
+        if is_forked_child():
+            raise
+        reply = _report_error(error)
+    reply.worker_ids = list_worker_ids()
+    reply.has_changed_files = signatures != (directory and read_file_signatures(directory))
+    return reply
+
+
 def main() -> None:
+    if len(sys.argv) != 3:
+        sys.exit(_RELAUNCH_ERROR)
     _, entry, descriptor = sys.argv
     del sys.argv[1:]  # A trainer's module may parse the command line when it is imported.
     channel = socket.socket(fileno=int(descriptor))
@@ -64,16 +86,10 @@ def main() -> None:
     if any(not entry.is_zombie for entry in ProcessTree(os.getpid()).list_descendants()):
         # A process that the import has started outlives leases, with the modules that it loads.
         imports.record_importable_modules()
-    reply = WorkReply()
+    _send_reply(channel, WorkReply(), imports)
     while True:
-        _send_reply(channel, reply, imports)
-        try:
-            request = msgspec.convert(json.loads(requests.get()), WorkRequest)
-            reply = Execution(trainer, request).run()
-        except BaseException as error:
-            if is_forked_child():
-                raise
-            reply = _report_error(error)
+        request = msgspec.convert(json.loads(requests.get()), WorkRequest)
+        _send_reply(channel, _serve_request(trainer, request), imports)
 
 
 if __name__ == "__main__":

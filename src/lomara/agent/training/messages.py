@@ -38,6 +38,7 @@ class WorkRequest(Struct, kw_only=True):
     tensor_orders: TensorOrders = {}
     quantization: Quantization | None = None
     frozen_path: str | None = None  # The tensors for which the model has placeholders.
+    watched_directory: str | None = None  # See WorkReply.has_changed_files.
 
 
 class UpdateSummary(Struct):
@@ -62,3 +63,5 @@ class WorkReply(Struct):
     update: UpdateSummary | None = None
     evaluation: EvaluationSummary | None = None
     sources: dict[str, Signature | None] = {}  # The modules' files imported since the last reply.
+    worker_ids: list[int] = []  # Of the child processes that may serve later leases.
+    has_changed_files: bool = False  # In the request's watched_directory.
