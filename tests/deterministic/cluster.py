@@ -212,7 +212,7 @@ class Cluster:
         action = generator.choice(("crash", "wipe", "pause", "mute", "deafen", "etcd", "all"))
         await self._run_fault(machine, action)
 
-    async def _run_fault(self, machine, action):
+    async def _run_fault(self, machine, action, seconds=None):
         generator = self.generator
         crashed = {"crash": [machine], "wipe": [machine], "all": list(self.machines.values())}
         for target in crashed.get(action, ()):
@@ -224,7 +224,7 @@ class Cluster:
         machine.is_paused = action == "pause"
         machine.can_send, machine.can_receive = action != "mute", action != "deafen"
         self.store.has_quorum = action != "etcd"
-        await asyncio.sleep(generator.choice((0.1, 1, 2, 7)))
+        await asyncio.sleep(seconds or generator.choice((0.1, 1, 2, 7)))
         machine.is_paused, machine.can_send, machine.can_receive = False, True, True
         self.store.has_quorum = True
         for target in crashed.get(action, ()):

@@ -93,10 +93,20 @@ def _validate_jobs(state: ClusterState) -> None:
         assert len(job.norms.boxes) <= MAX_SAMPLE_SIZE
         assert len(job.norm_rejections) <= MAX_REJECTION_COUNT
         _validate_staleness(state, job)
-        if job.sealed_round and state.is_root and not job.sealed_round.awaited_cells:
-            assert job.sealed_round.box_count >= job.spec.min_updates
-            assert job.sealed_round.box_count >= job.sealed_round.min_box_count
-            assert job.sealed_round.total_weight > 0
+        if job.sealed_round:
+            _validate_sealed_round(state, job)
+
+
+def _validate_sealed_round(state: ClusterState, job: Job) -> None:
+    """Recount its boxes from its entries, so that no reported count can stand in for an update."""
+    sealed = job.sealed_round
+    counted = [x for x in sealed.entries if x.sample_count > 0 and not x.is_outlier]
+    box_count = len({entry.lease.partition(":")[0] for entry in counted})
+    assert sealed.box_count == box_count
+    if state.is_root and not sealed.awaited_cells:
+        assert box_count >= job.spec.min_updates
+        assert box_count >= sealed.min_box_count
+        assert sealed.total_weight > 0
 
 
 def _validate_staleness(state: ClusterState, job: Job) -> None:

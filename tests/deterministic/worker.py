@@ -22,6 +22,7 @@ class Worker:
         self.info = link.WorkerInfo(f"{machine.name}/0", machine.name, "", "", "", 10**12)
         self._connection_numbers = itertools.count()
         self._boxes = {}  # (connection, socket) by box name.
+        self._box_sites = {}  # By box name.
         self._link = None
         self._session = None
         self._time = 0.0
@@ -105,8 +106,7 @@ class Worker:
             self._time = frame.time
             if frame.session != self._session:
                 self._session, self._sequence, self._unconfirmed = frame.session, 0, []
-                for _, box_socket in self._boxes.values():
-                    box_socket.close()
+                self.close_boxes()
             if self._link is None:
                 self._link = socket
                 for report_frame in self._unconfirmed:
@@ -126,11 +126,15 @@ class Worker:
             return
         if replaced := self._boxes.get(hello.box):
             replaced[1].close()
-        self._boxes[hello.box] = (connection, socket)
+        self._boxes[hello.box], self._box_sites[hello.box] = (connection, socket), hello.site
         self._report(link.BoxJoined(connection, hello))
         while (message := await socket.receive()) is not None:
             self._report(link.BoxSent(message))
         self._report(link.BoxLeft(hello.box, connection, 0.0))
+
+    def close_boxes(self):
+        for _, socket in self._boxes.values():
+            socket.close()
 
     def _send_to_box(self, box_or_lease, message, connection=None):
         current = self._boxes.get(box_or_lease.partition(":")[0])
@@ -150,6 +154,10 @@ class Worker:
             case link.DisconnectBox(box, connection):
                 if self._boxes.get(box, (None,))[0] == connection:
                     self._boxes[box][1].close()
+            case link.Directory():  # A failover can lose the DisconnectBox of a site's move.
+                for box, (_, socket) in self._boxes.items():
+                    if order.site_cells.get(self._box_sites[box], 0) != order.cell:
+                        socket.close()
             case link.RevokeLease(lease):
                 self._send_to_box(lease, order)
             case link.AnswerBox(answer):
