@@ -6,6 +6,8 @@ Three real coordinators with etcd serve the `headroom` workload: 120,000 boxes o
 and 140 tasks that are submitted through the API. Then 40% of the boxes reconnect, and then the
 leader's node fails. Each cell has one process of mocks. With over twice as many usable cores as
 cells, each leader and each mock process gets one. Times are real.
+
+At the default time scale, the fleet's demand limits 8 cells. `--time-scale 8` saturates them.
 """
 
 import argparse
@@ -36,11 +38,11 @@ from lomara.deployment.ports import PortAllocator
 from lomara.protocol.errors import LomaraError
 from lomara.runtime.concurrency import call_in_thread, run_with_background
 from lomara.runtime.process import tune_process
-from lomara.simulation.faults.injector import FaultInjector
+from lomara.simulation.faults.injector import FaultInjector, assign_sites
 from lomara.simulation.models import ModelCatalog
 from lomara.simulation.population import Population
 from lomara.simulation.site_cells import divide_sites
-from lomara.simulation.workload import Scale, create_task_spec
+from lomara.simulation.workload import Scale, create_task_spec, load_workload
 
 COORDINATORS = ("node0", "node1", "node2")
 # (aggregators, workers on each), without and with gateways.
@@ -64,6 +66,7 @@ class Sample(NamedTuple):
     lease_count: int
     acknowledged_count: int
     leader_cpu_seconds: float
+    follower_cpu_seconds: float
     mock_cpu_seconds: float
     seconds_since_grant: float
 
@@ -84,6 +87,7 @@ class Benchmark:
         self._mocks = []  # The process of each cell's mocks.
         self._counters = [RawValue(CellCounters) for _ in range(options.cells)]
         self._leaders = []  # The process of each cell's leader.
+        self._followers = []
         self._start_time = self._submission_seconds = 0.0
         self.samples = []
 
@@ -98,9 +102,7 @@ class Benchmark:
     def _start_mocks(self):
         site_cells = divide_sites(Population(self._workload).sites, self._options.cells)
         if self._options.cells > 1:
-            with self._cluster.create_client(120) as client:
-                for site, cell in site_cells.items():
-                    client.admin.set_site_cell(site, cell)
+            assign_sites(self._cluster, site_cells)
         for cell, counters in enumerate(self._counters):
             sites = [site for site in site_cells if site_cells[site] == cell]
             directory = self._cluster.directory
@@ -125,6 +127,7 @@ class Benchmark:
             self._record_samples(),
             self._fail_leader(),
             self._read_versions(),
+            self._list_tasks(),
             *(self._submit_tasks(submissions[i::SUBMITTER_COUNT]) for i in range(SUBMITTER_COUNT)),
         )
         assert (await self._injector.wait_for_leader()).task_count == len(workload.tasks)
@@ -157,6 +160,7 @@ class Benchmark:
             if "lomara.coordinator.server" in (command := process.cmdline())
         }
         self._leaders = [coordinators[item.leader, cell] for cell, item in enumerate(leaders)]
+        self._followers = [item for item in coordinators.values() if item not in self._leaders]
         print(
             f"leaders: {[(x.leader, y.pid) for x, y in zip(leaders, self._leaders, strict=True)]}",
             flush=True,
@@ -184,6 +188,15 @@ class Benchmark:
                 with contextlib.suppress(LomaraError):
                     await call_in_thread(client.get_version, task.name)
 
+    async def _list_tasks(self):
+        """With --workload, poll as the progress display of `lomara bench workload` does."""
+        with self._cluster.create_client(0) as client:
+            while self._options.workload:
+                await asyncio.sleep(1)
+                with contextlib.suppress(LomaraError):
+                    await call_in_thread(client.list_tasks)
+        await asyncio.Event().wait()
+
     async def _fail_leader(self):
         await self._sleep_until(self._failover_time - 1)
         leader = (await self._find_leaders())[self._options.failed_cell].leader
@@ -192,14 +205,19 @@ class Benchmark:
         self._pin_processes(await self._find_leaders(failed_node=leader))
 
     async def _record_samples(self):
-        cells, leader_cpu_seconds, previous_seconds = self._counters, 0.0, {}
+        cells, previous_seconds = self._counters, {}
+        leader_cpu_seconds = follower_cpu_seconds = 0.0
         while True:
             cpu_seconds = {}
-            for process in self._leaders:
+            for process in (*self._leaders, *self._followers):
                 with contextlib.suppress(psutil.NoSuchProcess):
                     cpu_seconds[process] = sum(process.cpu_times()[:2])
             for process in cpu_seconds.keys() & previous_seconds.keys():
-                leader_cpu_seconds += cpu_seconds[process] - previous_seconds[process]
+                seconds = cpu_seconds[process] - previous_seconds[process]
+                if process in self._leaders:
+                    leader_cpu_seconds += seconds
+                else:
+                    follower_cpu_seconds += seconds
             previous_seconds, now = cpu_seconds, time.monotonic()
             self.samples.append(
                 Sample(
@@ -208,6 +226,7 @@ class Benchmark:
                     sum(cell.lease_count for cell in cells),
                     sum(cell.acknowledged_count for cell in cells),
                     leader_cpu_seconds,
+                    follower_cpu_seconds,
                     sum(cell.cpu_seconds for cell in cells),
                     now - min(cell.last_grant_time for cell in cells),
                 )
@@ -228,6 +247,7 @@ def describe_load(samples):
         f"{(last.acknowledged_count - first.acknowledged_count) / seconds:,.0f} updates/s, "
         f"leaders {cpu_seconds / seconds:.0%} of a core, "
         f"{cpu_seconds / max(lease_count, 1) * 1e6:.0f} us per lease, "
+        f"followers {(last.follower_cpu_seconds - first.follower_cpu_seconds) / seconds:.0%}, "
         f"mocks {(last.mock_cpu_seconds - first.mock_cpu_seconds) / seconds:.0%}"
     )
 
@@ -271,6 +291,8 @@ def print_report(samples, phase_times, is_verbose):
     ):
         print(f"{label}: {describe_fill(phase, full_fraction)}\n    {describe_load(phase)}")
     print(f"grants stopped for {max(item.seconds_since_grant for item in failover):.1f} s")
+    pause_seconds = max(x.seconds_since_grant for x in reconnection)
+    print(f"before that, a cell granted nothing for {pause_seconds:.1f} s at most")
     print(f"whole run: {describe_load(samples)}")
 
 
@@ -291,6 +313,9 @@ def create_local_cluster(path, options):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument(
+        "--workload", help="Its fleet and tasks replace those of --tasks and --sites."
+    )
     parser.add_argument("--fleet-scale", type=float, default=1.0)
     parser.add_argument("--tasks", type=int, default=140, help="They repeat the consortium's 14.")
     parser.add_argument("--sites", type=int, default=40)
@@ -318,9 +343,14 @@ def main():
         parser.error("expected at least 3 usable cores")
     tune_process()
     scale = Scale(arguments.fleet_scale, SIZE_SCALE, arguments.time_scale)
-    workload = create_headroom_workload(scale, arguments.tasks, arguments.sites)
+    if arguments.workload:
+        workload = load_workload(arguments.workload, scale)
+    else:
+        workload = create_headroom_workload(scale, arguments.tasks, arguments.sites)
     reconnection_time = arguments.phase_times[0] * scale.time_scale
-    events = [replace(item, at_seconds=reconnection_time) for item in workload.events]
+    events = [
+        replace(x, at_seconds=reconnection_time) for x in workload.events if not x.is_node_fault
+    ]
     workload = replace(workload, events=tuple(events))
     with tempfile.TemporaryDirectory(prefix="lomara-leader-") as directory:
         cluster = create_local_cluster(arguments.directory or Path(directory), arguments)

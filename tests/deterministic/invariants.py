@@ -100,8 +100,9 @@ def _validate_jobs(state: ClusterState) -> None:
 def _validate_sealed_round(state: ClusterState, job: Job) -> None:
     """Recount its boxes from its entries, so that no reported count can stand in for an update."""
     sealed = job.sealed_round
-    counted = [x for x in sealed.entries if x.sample_count > 0 and not x.is_outlier]
-    box_count = len({entry.lease.partition(":")[0] for entry in counted})
+    entries = [(x.lease.partition(":")[0], x) for x in sealed.entries if x.sample_count > 0]
+    # Only a migration makes an outlier, and it decides whether that box counts.
+    box_count = len({box for box, entry in entries if not entry.is_outlier or box in sealed.boxes})
     assert sealed.box_count == box_count
     if state.is_root and not sealed.awaited_cells:
         assert box_count >= job.spec.min_updates

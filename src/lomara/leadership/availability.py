@@ -49,7 +49,7 @@ def _find_refusal(job: Requirements, capacity: Capacity) -> Cause | None:
 
 def _find_cause(scheduler: Scheduler, job: Requirements, kind: BoxKind) -> Cause | None:
     """Of several causes, return the most lasting one."""
-    spec, capacity = job.spec, kind.group.capacity
+    spec, capacity = job.spec, kind.capacity
     if not job.is_offered_by(capacity):
         if refusal := _find_refusal(job, capacity):
             return refusal

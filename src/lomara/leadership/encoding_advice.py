@@ -9,12 +9,17 @@ from lomara.protocol.patches import estimate_download_bytes
 from lomara.protocol.quantization import choose_rate
 from lomara.protocol.tasks import ModelInfo, TaskSpec
 from lomara.scheduling.cluster_fleet import ClusterFleet, take_snapshot
+from lomara.scheduling.drf import FloatArray
 from lomara.scheduling.requirements import Requirements
 from lomara.scheduling.scheduler import Scheduler
 
 # Shorter transfers, and smaller gains, are not worth a lossy encoding.
 MIN_TRANSFER_SECONDS = 5.0
 MIN_GAIN = 1.5
+
+
+def _compute_median(values: FloatArray, weights: FloatArray) -> float:
+    return float(np.quantile(values, 0.5, weights=weights, method="inverted_cdf"))
 
 
 def advise_encoding(
@@ -38,7 +43,7 @@ def advise_encoding(
     download_bytes = estimate_download_bytes(model_bytes, "quantized")
     upload_bytes = info.quantized_size.estimate_bytes(choose_rate(spec))
     seconds, quantized_seconds = (
-        float(np.median(item.compute_durations(fleet)[is_usable]))
+        _compute_median(item.compute_durations(fleet)[is_usable], fleet.get_weights()[is_usable])
         for item in (job, Requirements(spec, *names, download_bytes, upload_bytes))
     )
     transfer_seconds, gain = seconds - spec.train_seconds, seconds / quantized_seconds

@@ -89,7 +89,7 @@ def find_obstacle(
     if not counts:
         return obstacle
     setting = obstacle.setting
-    eligible_count = np.count_nonzero(job.compute_lease_rates(fleet)[0])
+    eligible_count = fleet.count_boxes(job.compute_lease_rates(fleet)[0] > 0)
     would_suffice = eligible_count + counts.total() >= job.spec.min_updates
     if not setting or (setting == "min_updates" and would_suffice):
         setting = counts.most_common(1)[0][0].setting
@@ -102,7 +102,7 @@ def _find_unmet_requirement(
 ) -> Obstacle | None:
     """has_unavailable_boxes: some boxes declare the job's dataset, but cannot offer it now."""
     spec = job.spec
-    box_count = len(fleet.uplinks)
+    box_count = fleet.count_boxes()
     if box_count == 0:
         return Obstacle(
             "", f"no box is connected; a round needs min_updates={spec.min_updates} boxes"
@@ -120,8 +120,8 @@ def _find_unmet_requirement(
             f"dataset {spec.dataset!r} declare at most {max_compute_units:g} "
             f"compute units and {fleet.uplinks[offering].max():g} Mbps",
         )
-    durations = job.compute_durations(fleet, spec.min_work_fraction)[large_enough]
-    eligible_count = int((durations <= job.time_limit).sum())
+    durations = np.where(large_enough, job.compute_durations(fleet, spec.min_work_fraction), np.inf)
+    eligible_count = fleet.count_boxes(durations <= job.time_limit)
     if eligible_count == 0:
         return Obstacle(
             _find_slow_setting(job, durations.min()),
@@ -132,10 +132,11 @@ def _find_unmet_requirement(
         return Obstacle(
             "min_updates",
             f"a round needs min_updates={spec.min_updates} boxes, but only {eligible_count} can "
-            f"run the task: {int(offering.sum())} of {box_count} offer it, {len(durations)} fit "
-            f"its slice, and {eligible_count} can finish within {job.time_limit:g} s",
+            f"run the task: {fleet.count_boxes(offering)} of {box_count} offer it, "
+            f"{fleet.count_boxes(large_enough)} fit its slice, and {eligible_count} can finish "
+            f"within {job.time_limit:g} s",
         )
-    timely_count = int((durations <= (spec.abort_seconds or np.inf)).sum())
+    timely_count = fleet.count_boxes(large_enough & (durations <= (spec.abort_seconds or np.inf)))
     if timely_count < spec.min_updates and spec.max_versions != 0:
         return Obstacle(
             "abort_seconds",
@@ -160,10 +161,10 @@ def _explain_missing_offer(
     job: Requirements, fleet: FleetSnapshot, *, has_unavailable_boxes: bool
 ) -> Obstacle:
     spec = job.spec
-    counts = np.bincount(fleet.group_indices, minlength=len(fleet.groups)).tolist()
+    counts = np.bincount(fleet.group_indices, fleet.get_weights(), len(fleet.groups)).tolist()
     groups = [(group, count) for group, count in zip(fleet.groups, counts, strict=True) if count]
-    dataset_count = sum(count for group, count in groups if spec.dataset in group.datasets)
-    code_count = sum(count for group, count in groups if has_code(group, spec))
+    dataset_count = round(sum(count for group, count in groups if spec.dataset in group.datasets))
+    code_count = round(sum(count for group, count in groups if has_code(group, spec)))
     offers = f"{code_count} have trainer {spec.trainer!r}"
     if spec.bundle is not None:
         offers = (
@@ -174,5 +175,5 @@ def _explain_missing_offer(
         offers = f"{dataset_count} offer dataset {spec.dataset!r} and {offers}"
     return Obstacle(
         "" if dataset_count or has_unavailable_boxes else "dataset",
-        f"none of {sum(counts)} boxes offers the task to tenant {spec.tenant!r}: {offers}",
+        f"none of {fleet.count_boxes()} boxes offers the task to tenant {spec.tenant!r}: {offers}",
     )

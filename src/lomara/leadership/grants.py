@@ -3,6 +3,7 @@
 import logging
 from collections import defaultdict
 from collections.abc import Hashable, Iterable, Iterator
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -11,7 +12,7 @@ from lomara.core.jobs.composition import combine_specs, list_scalars
 from lomara.core.jobs.members import list_buffer_tensors
 from lomara.core.jobs.patches import list_lease_patches
 from lomara.core.leases.elastic import list_work_orders
-from lomara.core.leases.extensions import get_extension_limit
+from lomara.core.leases.extensions import can_extend_leases, get_extension_limit
 from lomara.core.leases.lifecycle import get_lease_jobs
 from lomara.core.leases.slices import list_changed_slices
 from lomara.core.leases.states import STOPPED_STATES
@@ -129,6 +130,13 @@ def _create_terms(state: ClusterState, lease: Lease) -> LeaseTerms:
     )
 
 
+class _SharedTerms(NamedTuple):
+    """What one call of create_orders derives once for all leases with equal _get_terms_key."""
+
+    terms: LeaseTerms
+    extension_limit: float
+
+
 class GrantWriter:
     def __init__(self, state: ClusterState) -> None:
         self._state = state
@@ -143,7 +151,8 @@ class GrantWriter:
         """
         state = self._state
         unsent_boxes = dict.fromkeys(resliced_boxes)
-        orders: dict[tuple[str, bool, Hashable], GrantLeases] = {}
+        orders: dict[tuple[str, bool, int], GrantLeases] = {}
+        shared_terms: dict[Hashable, _SharedTerms] = {}
         for lease in leases:
             box = state.boxes.get(lease.box)
             if (
@@ -153,12 +162,14 @@ class GrantWriter:
             ):
                 continue
             is_queued = lease.capacity_state == "queued"
-            key = (box.worker, is_queued, _get_terms_key(lease))
-            order = orders.get(key)
-            if order is None:
-                if (terms := self._find_terms(lease)) is None:
+            if (shared := shared_terms.get(terms_key := _get_terms_key(lease))) is None:
+                if (shared := self._find_terms(lease)) is None:
                     continue
-                order = orders[key] = GrantLeases(state.leader, terms, [])
+                shared_terms[terms_key] = shared
+            order = orders.get(key := (box.worker, is_queued, id(shared)))
+            if order is None:
+                order = orders[key] = GrantLeases(state.leader, shared.terms, [])
+            extension_seconds = shared.extension_limit * can_extend_leases(box)
             unsent_boxes.pop(box.name, None)
             job = state.jobs.get(lease.job)
             order.leases.append(
@@ -175,7 +186,7 @@ class GrantWriter:
                     lease.upload_worker,
                     slices=list_changed_slices(box) or None,
                     discard_residual=job is not None and box.name in job.invalid_boxes,
-                    max_extension_seconds=self._get_remaining_extension(lease),
+                    max_extension_seconds=max(0.0, extension_seconds - lease.extension_seconds),
                     work_bounds=lease.work_bounds,
                 )
             )
@@ -209,13 +220,10 @@ class GrantWriter:
             *(order for box in worker.boxes for order in list_work_orders(state.boxes[box])),
         ]
 
-    def _get_remaining_extension(self, lease: Lease) -> float:
-        return max(0.0, get_extension_limit(self._state, lease) - lease.extension_seconds)
-
-    def _find_terms(self, lease: Lease) -> LeaseTerms | None:
+    def _find_terms(self, lease: Lease) -> _SharedTerms | None:
         """Skip a faulty lease, which then expires. Every later leader would fail on it too."""
         try:
-            return self._get_terms(lease)
+            return _SharedTerms(self._get_terms(lease), get_extension_limit(self._state, lease))
         except Exception:
             logger.exception("cannot create the grant of lease %s", lease.id)
             return None

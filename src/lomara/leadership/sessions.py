@@ -16,6 +16,8 @@ DELAY_FACTOR = 3.0
 DELAY_HISTORY_SECONDS = 30.0
 # A longer step of the leader's own clock is a stall of the leader, not silence of a worker.
 STALL_SECONDS = 0.5
+# Ending a session stops each of its boxes' leases, which takes about 0.1 s for this many boxes.
+MAX_EXPIRED_BOX_COUNT = 1000
 
 
 class SessionMonitor:
@@ -72,12 +74,17 @@ class SessionMonitor:
         return max(MIN_PEER_TIMEOUT_SECONDS, math.ceil(seconds))
 
     def find_expired(self, responsive_workers: dict[str, Worker]) -> list[str]:
-        return [
-            name
-            for name in self._state.workers
-            if name not in responsive_workers
-            and self._get_silent_seconds(name) > SESSION_TIMEOUT_SECONDS
-        ]
+        """Return the sessions to end now. Beyond MAX_EXPIRED_BOX_COUNT, a later plan has them."""
+        names, box_count = [], 0
+        for name, worker in self._state.workers.items():
+            if box_count >= MAX_EXPIRED_BOX_COUNT:
+                break
+            if name in responsive_workers:
+                continue
+            if self._get_silent_seconds(name) > SESSION_TIMEOUT_SECONDS:
+                names.append(name)
+                box_count += len(worker.boxes)
+        return names
 
     def get_responsive_workers(self) -> dict[str, Worker]:
         return {

@@ -40,7 +40,8 @@ def forecast_outlook(
     supply_table = SupplyTable(
         take_snapshot(scheduler.fleet, cluster, include_offline=False, tolerance=SNAPSHOT_TOLERANCE)
     )
-    if not (slot_count := float(supply_table.fleet.slot_counts.sum())):
+    fleet = supply_table.fleet
+    if not (slot_count := float(fleet.slot_counts @ fleet.get_weights())):
         return None
     supply_table.add_job(requirements)
     state, supply = scheduler.state, supply_table.supplies[requirements]
@@ -67,7 +68,7 @@ def forecast_outlook(
     if spec.max_staleness == 0:  # The forecast for any other task does not read them.
         demands = zip(specs, (job.supply for job in jobs), counts.tolist(), strict=False)
         others = [demand for demand in demands if demand[2] > 0]
-    obstacle = find_obstacle(scheduler, requirements, supply_table.fleet)
+    obstacle = find_obstacle(scheduler, requirements, fleet)
     return _create_outlook((spec, supply, float(counts[-1])), others, slot_count, obstacle)
 
 

@@ -1,11 +1,13 @@
 """The boxes of all cells, for what the root tells a researcher about a new or changed task."""
 
-import numpy as np
+from functools import lru_cache
 
 from lomara.protocol.values import Record
 from lomara.scheduling.division import ClusterPlanner, FleetSample, SampledFleet, sample_fleet
 from lomara.scheduling.fleet import Fleet
 from lomara.scheduling.requirements import FleetSnapshot
+
+MAX_UNSAMPLED_BOX_COUNT = 5000
 
 
 class KnownBoxes(Record):
@@ -18,19 +20,15 @@ def sample_known_boxes(fleet: Fleet) -> KnownBoxes:
     return KnownBoxes(sample_fleet(online), sample_fleet(known))
 
 
-def _expand_sample(sample: FleetSnapshot) -> FleetSnapshot:
-    """Repeat each box as often as it counts."""
-    counts = np.diff(np.rint(np.cumsum(sample.get_weights())), prepend=0).astype(np.intp)
-    indexes = np.repeat(np.arange(len(counts)), counts)
-    return FleetSnapshot(
-        sample.change_count,
-        sample.groups,
-        sample.group_indices[indexes],
-        sample.slot_counts[indexes],
-        sample.compute_units[indexes],
-        sample.uplinks[indexes],
-        sample.downlinks[indexes],
-    )
+def _merge_samples(samples: list[FleetSample]) -> FleetSnapshot:
+    fleet = SampledFleet()
+    fleet.set_samples(dict(enumerate(samples)))
+    return fleet.take_snapshot()
+
+
+@lru_cache(maxsize=2)  # With and without the offline boxes.
+def _sample_snapshot(snapshot: FleetSnapshot) -> FleetSnapshot:
+    return _merge_samples([sample_fleet(snapshot)])
 
 
 class ClusterFleet:
@@ -50,9 +48,7 @@ class ClusterFleet:
         previous, combined = self._snapshots.get(include_offline, (None, own))
         if previous is not own:
             samples = [x.known if include_offline else x.online for x in self._cells.values()]
-            fleet = SampledFleet()
-            fleet.set_samples(dict(enumerate([sample_fleet(own), *samples])))
-            combined = _expand_sample(fleet.take_snapshot())
+            combined = _merge_samples([sample_fleet(own), *samples])
             self._snapshots[include_offline] = own, combined
         return combined
 
@@ -60,8 +56,12 @@ class ClusterFleet:
 def take_snapshot(
     own: Fleet, cluster: ClusterFleet | None, *, include_offline: bool, tolerance: float
 ) -> FleetSnapshot:
-    """`cluster` is None if the root owns every site."""
+    """Return a weighted sample if the fleet has cells, or is large and `tolerance` is positive.
+
+    `cluster` is None if the root owns every site.
+    """
     snapshot = own.take_snapshot(include_offline=include_offline, tolerance=tolerance)
-    return (
-        cluster.add_other_cells(snapshot, include_offline=include_offline) if cluster else snapshot
-    )
+    if cluster is not None:
+        return cluster.add_other_cells(snapshot, include_offline=include_offline)
+    is_large = len(snapshot.uplinks) > MAX_UNSAMPLED_BOX_COUNT
+    return _sample_snapshot(snapshot) if is_large and tolerance else snapshot

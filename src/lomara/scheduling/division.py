@@ -90,9 +90,10 @@ class SampledFleet:
         fleet, self.jobs = self._snapshot, jobs
         sizes = np.bincount(fleet.group_indices, fleet.get_weights(), len(fleet.groups))
         self.offering_counts = np.zeros(len(jobs))
+        compute_units = np.array([group.compute_units for group in fleet.groups])
         for index, job in enumerate(jobs):
-            is_large = [job.compute_units <= group.compute_units for group in fleet.groups]
-            is_offered = job.requirements.find_offering_groups(fleet) & np.array(is_large, bool)
+            is_large = job.compute_units <= compute_units
+            is_offered = job.requirements.find_offering_groups(fleet) & is_large
             self.offering_counts[index] = sizes @ is_offered
 
     def _merge_samples(self) -> FleetSnapshot:

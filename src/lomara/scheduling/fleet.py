@@ -17,6 +17,7 @@ from lomara.protocol.box import Capacity
 from lomara.scheduling import policy
 from lomara.scheduling.drf import FloatArray
 from lomara.scheduling.jobs import JobState
+from lomara.scheduling.offers import OfferIndex
 from lomara.scheduling.requirements import FleetSnapshot
 from lomara.scheduling.training_time import TrainingTime
 
@@ -68,15 +69,14 @@ class BoxGroup:
         self.index, self.capacity = index, capacity
         self.box_count = self.online_count = 0
         self.offered: FloatArray = np.zeros(0)  # 1 or 0, by job index.
-        self.change_jobs(compare_jobs((), jobs))
+        offered = [job.requirements.is_offered_by(capacity) for job in jobs]
+        self.change_jobs(compare_jobs((), jobs), np.array(offered, dtype=bool))
 
-    def change_jobs(self, change: JobChange) -> None:
+    def change_jobs(self, change: JobChange, is_offered: NDArray[np.bool_]) -> None:
+        """is_offered has an item for each of change.added_jobs."""
         capacity = self.capacity
-        offered = [
-            job.compute_units <= capacity.compute_units and job.requirements.is_offered_by(capacity)
-            for job in change.added_jobs
-        ]
-        self.offered = np.append(self.offered, offered)[change.source_indexes]
+        self.offered = np.append(self.offered, is_offered.astype(float))[change.source_indexes]
+        self.offered *= change.compute_units <= capacity.compute_units
         # A lease with over 1.5 slots' compute strands a slot, unless it counts as all of them.
         fractions = change.compute_units / capacity.compute_units
         slot_counts = np.where(fractions < 1, fractions * capacity.slot_count, 1.0)
@@ -127,7 +127,7 @@ class BoxState(Struct, eq=False):
 class BoxKind(NamedTuple):
     """What decides whether a box is available to a task whose dataset it declares."""
 
-    group: BoxGroup
+    capacity: Capacity  # Without link rates, and without any other dataset.
     is_online: bool
     site: str  # Empty unless the site's rules withhold the box's datasets.
 
@@ -148,10 +148,15 @@ def _create_census(boxes: list[BoxState], jobs: Sequence[JobState], now: float) 
         else (x.group, x.is_online, x.box.site, get_declared_capacity(x.box).datasets)
         for x in boxes
     )
-    kinds = defaultdict(list)
+    dataset_counts: defaultdict[BoxKind, Counter[str]] = defaultdict(Counter)
     for (group, is_online, site, datasets), count in counts.items():
-        for dataset in set(datasets):
-            kinds[dataset].append((BoxKind(group, is_online, site), count))
+        kind = BoxKind(replace(group.capacity, datasets=()), is_online, site)
+        dataset_counts[kind].update(dict.fromkeys(datasets, count))
+    kinds = defaultdict(list)
+    for kind, by_dataset in dataset_counts.items():
+        for dataset, count in by_dataset.items():
+            capacity = replace(kind.capacity, datasets=() if kind.site else (dataset,))
+            kinds[dataset].append((kind._replace(capacity=capacity), count))
     online_boxes = [box for box in boxes if box.is_online]
     failing_boxes = [box for box in online_boxes if box.failures]
     job_indexes = {job.job.name: index for index, job in enumerate(jobs)} if failing_boxes else {}
@@ -185,8 +190,14 @@ class Fleet:
     def set_jobs(self, jobs: Sequence[JobState]) -> None:
         change = compare_jobs(self.jobs, jobs)
         self.jobs, self.offering_counts = jobs, np.zeros(len(jobs))
-        for group in self._groups.values():
-            group.change_jobs(change)
+        is_offered = np.zeros((len(self._groups), len(change.added_jobs)), dtype=bool)
+        if change.added_jobs:
+            offers = OfferIndex(list(self._groups))
+            for index, job in enumerate(change.added_jobs):
+                dataset, is_offered_by = job.job.spec.dataset, job.requirements.is_offered_by
+                is_offered[:, index] = offers.find_offering(dataset, is_offered_by)
+        for group, row in zip(self._groups.values(), is_offered, strict=True):
+            group.change_jobs(change, row)
             self.offering_counts += group.online_count * group.offered
 
     def update_box(self, box: Box) -> BoxState:

@@ -1,6 +1,7 @@
 """What one lease of a job needs from a box, by declared values alone."""
 
 from dataclasses import dataclass
+from functools import cached_property
 
 import numpy as np
 from numpy.typing import NDArray
@@ -10,11 +11,12 @@ from lomara.protocol.eligibility import is_job_offered
 from lomara.protocol.tasks import TaskSpec
 from lomara.protocol.values import BYTES_PER_MEGABIT
 from lomara.scheduling.drf import FloatArray
+from lomara.scheduling.offers import OfferIndex
 
 MEGABITS_PER_BYTE = 1 / BYTES_PER_MEGABIT
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(frozen=True, eq=False)
 class FleetSnapshot:
     """Declared capacities of a set of boxes, as parallel arrays."""
 
@@ -26,6 +28,13 @@ class FleetSnapshot:
     uplinks: FloatArray
     downlinks: FloatArray
     weights: FloatArray | None = None  # In a sample: the boxes that each one stands for.
+
+    @cached_property
+    def offer_index(self) -> OfferIndex:
+        return OfferIndex(self.groups)
+
+    def count_boxes(self, is_selected: NDArray[np.bool_] | bool = True) -> int:
+        return round(np.sum(self.get_weights() * is_selected))
 
     def get_resources(self) -> FloatArray:
         """Return each box's memory_mb and gpus, by [box, resource]."""
@@ -53,7 +62,7 @@ class Requirements:
         return is_job_offered(capacity, self.spec, self.tenants, self.tasks)
 
     def find_offering_groups(self, fleet: FleetSnapshot) -> NDArray[np.bool_]:
-        return np.array([self.is_offered_by(group) for group in fleet.groups], dtype=bool)
+        return fleet.offer_index.find_offering(self.spec.dataset, self.is_offered_by)
 
     def find_offering_boxes(self, fleet: FleetSnapshot) -> NDArray[np.bool_]:
         return self.find_offering_groups(fleet)[fleet.group_indices]

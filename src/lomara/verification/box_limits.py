@@ -164,8 +164,12 @@ def _sum_held_slices(
 def _check_datasets(run: Run, leases: LeaseColumns) -> Iterator[str]:
     lease_indexes, task_indexes, _ = leases.members
     declarations = leases.declaration_indexes[lease_indexes]
+    lacking_boxes = {
+        dataset: np.array([dataset not in box.datasets for box in run.declarations])
+        for dataset in {task.dataset for task in run.tasks.values()}
+    }
     for task_index, (name, task) in enumerate(run.tasks.items()):
-        lacks_dataset = np.array([task.dataset not in box.datasets for box in run.declarations])
+        lacks_dataset = lacking_boxes[task.dataset]
         rows = np.flatnonzero((task_indexes == task_index) & (declarations >= 0))
         for row in rows[np.flatnonzero(lacks_dataset[declarations[rows]])]:
             start = leases.starts[lease_indexes[row]]

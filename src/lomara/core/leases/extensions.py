@@ -4,7 +4,7 @@ The update still counts only if it is fresh enough: a seal revokes an extended l
 """
 
 from lomara.core.leases.lifecycle import find_lease
-from lomara.core.state import ClusterState, Lease
+from lomara.core.state import Box, ClusterState, Lease
 from lomara.core.tasks.records import list_lease_records
 from lomara.protocol.box import EXTENSION_FEATURE, Extend
 
@@ -12,17 +12,19 @@ from lomara.protocol.box import EXTENSION_FEATURE, Extend
 MIN_EXTENSION_LIMIT_SECONDS = 120.0
 
 
+def can_extend_leases(box: Box) -> bool:
+    return EXTENSION_FEATURE in box.capacity.features
+
+
 def get_extension_limit(state: ClusterState, lease: Lease) -> float:
     """Return the longest extension in all: one round, by which its last round can be delayed."""
-    if EXTENSION_FEATURE not in state.boxes[lease.box].capacity.features:
-        return 0.0
     seconds = [record.spec.round_seconds for record in list_lease_records(state, lease)]
     return max([MIN_EXTENSION_LIMIT_SECONDS, *seconds])
 
 
 def extend_lease(state: ClusterState, message: Extend) -> None:
     lease = find_lease(state, message.lease)
-    if lease is None or lease.decision != "open":
+    if lease is None or lease.decision != "open" or not can_extend_leases(state.boxes[lease.box]):
         return
     seconds = min(message.seconds, get_extension_limit(state, lease))
     if seconds > lease.extension_seconds:

@@ -99,9 +99,10 @@ def record_usage(
     upload_bytes = count_upload_bytes(lease, release) if is_uploaded and is_upload_confirmed else 0
     download_bytes = state.get_stored_blob(lease.model_id).size if is_downloaded else 0
     if release.download_bytes is not None:
-        frozen = (task.info.frozen for task in state.find_tasks(lease.task_keys))
-        frozen_bytes = max((info.size for info in frozen if info), default=0)
-        max_bytes = state.get_stored_blob(lease.model_id).size + frozen_bytes
+        max_bytes = state.get_stored_blob(lease.model_id).size
+        if release.download_bytes > max_bytes:
+            frozen = (task.info.frozen for task in state.find_tasks(lease.task_keys))
+            max_bytes += max((info.size for info in frozen if info), default=0)
         download_bytes = min(release.download_bytes, max_bytes)
     _add_usage(state, lease, site, slot_seconds, upload_bytes, download_bytes)
 

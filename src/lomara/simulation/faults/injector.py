@@ -5,6 +5,7 @@ import contextlib
 import shutil
 import tempfile
 from collections.abc import AsyncIterator, Iterable, Iterator, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -22,10 +23,17 @@ from lomara.simulation.workload import WorkloadEvent
 from lomara.verification.history import FaultEnd, FaultStart, Recorder
 
 LEADER_TIMEOUT_SECONDS = 30.0
+_ASSIGNMENT_THREAD_COUNT = 16
 
 
 def has_partitions(events: Iterable[WorkloadEvent]) -> bool:
     return any(event.action == "partition" for event in events)
+
+
+def assign_sites(cluster: LocalCluster, site_cells: Mapping[str, int]) -> None:
+    """Each request waits for commits in two logs, so several share them."""
+    with cluster.create_client(120) as client, ThreadPoolExecutor(_ASSIGNMENT_THREAD_COUNT) as pool:
+        list(pool.map(client.admin.set_site_cell, site_cells, site_cells.values()))
 
 
 @contextlib.contextmanager
@@ -55,9 +63,7 @@ def run_cluster(
             )
         stack.enter_context(cluster)
         if site_cells:
-            with cluster.create_client() as client:
-                for site, cell in site_cells.items():
-                    client.admin.set_site_cell(site, cell)
+            assign_sites(cluster, site_cells)
         if gateway_plan:
             gateways = stack.enter_context(LocalGateways(cluster, gateway_plan, tunnel_port))
         yield FaultInjector(cluster, proxy, gateways)
