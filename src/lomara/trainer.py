@@ -75,6 +75,9 @@ class TaskContext:
     work_fraction: float  # The fraction of the usual local steps to take.
     trunk_names: tuple[str, ...]  # The tensors that the members of a merged job share.
     measure_affinity: bool  # Whether train_merged should return an affinity matrix.
+    slot_index: int = 0  # The lowest that no other lease on the box had when this one started.
+    # The GPUs that this lease alone sees, as listed in CUDA_VISIBLE_DEVICES. The first is cuda:0.
+    devices: tuple[str, ...] = ()
 
 
 @dataclass

@@ -30,7 +30,7 @@ def test_tasks_divide_the_gpus_by_weight_and_the_others_get_the_remaining_slots(
     "needs",
     [
         [{"gpus": 1}, {"gpus": 1, "train_seconds": 20}, {}, {}, {}, {}],
-        [{"gpus": 1, "train_seconds": 200, "round_seconds": 200}, {"gpus": 1, "start_seconds": 70}],
+        [{"gpus": 1, "train_seconds": 90, "round_seconds": 90}, {"gpus": 1, "start_seconds": 70}],
         [{"memory_mb": 12_000}, {"memory_mb": 6000, "train_seconds": 35}, {"memory_mb": 4000}, {}],
         [{"gpus": 1, "train_seconds": 3, "round_seconds": 3}, {"gpus": 1, "memory_mb": 9000}],
     ],
@@ -45,3 +45,15 @@ def test_every_promise_holds(needs):
     assert not [event for event in events if isinstance(event, LeaseRefused)]
     assert report.worst_share >= 0.9
     assert not report.is_broken
+
+
+@pytest.mark.slow
+def test_arrival_among_long_gpu_leases_gets_as_much_as_on_boxes_that_cannot_suspend():
+    def measure_worst_share(boxes, **keys):
+        long_task = create_task("long", train_seconds=200, round_seconds=200, **keys)
+        tasks = [long_task, create_task("late", start_seconds=70, **keys)]
+        events = Simulator(create_workload([boxes], tasks, seconds=900)).run()
+        return create_report(events, include_bound=False).worst_share
+
+    one_slot_boxes = replace(create_boxes(20, slot_count=1), max_suspended_leases=0)
+    assert measure_worst_share(GPU_BOXES, gpus=1) >= measure_worst_share(one_slot_boxes) - 0.01

@@ -61,14 +61,17 @@ def list_boxes(
     if as_json:
         print_json(boxes)
         return
+    has_resources = any(box.memory_mb or box.gpus for box in boxes)
+    sizes = ("slots", *("memory_mb", "gpus") * has_resources)
     print_table(
-        ("box", "state", "offline since", "slots", "datasets", "trainers", "bundles", "running"),
+        ("box", "state", "offline since", *sizes, "datasets", "trainers", "bundles", "running"),
         [
             (
                 box.name,
                 "revoked" if box.is_revoked else "online" if box.is_online else "offline",
                 format_wall_time(box.offline_wall_time),
                 box.slot_count,
+                *(box.memory_mb, box.gpus) * has_resources,
                 box.datasets,
                 box.trainers,
                 "yes" if box.runs_bundles else "no",

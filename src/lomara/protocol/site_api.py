@@ -49,6 +49,8 @@ class BoxStatus(Struct):
     trainers: tuple[str, ...] = ()
     runs_bundles: bool = False
     running_tasks: list[str] = []
+    memory_mb: int = 0
+    gpus: int = 0
 
 
 class BoxList(Struct):

@@ -194,7 +194,7 @@ class Dispatcher:
                     values /= factors
                     factors = get_factors(box.group, packing.slot_count, packing.compute_units)
                     values *= factors
-            elif room:
+            elif room and not _is_outbid(offer, packing):
                 challengers.append(offer)
                 if not (room := room - 1):
                     least = math.inf
@@ -212,6 +212,13 @@ class Dispatcher:
                 useful = max(useful, capacity.uplink_mbps / capacity.slot_count)
                 limit = min(fraction * capacity.uplink_mbps * tolerance, useful)
                 slices[index] = min(slices[index], max(limit, work.least_uplink * tolerance))
+
+
+def _is_outbid(offer: Work, packing: Packing) -> bool:
+    """Return whether the offer lacks memory or GPUs that only more valuable leases could free."""
+    if packing.has_resources_for([offer]):
+        return False
+    return all(work.value >= offer.value for work in packing.works if any(work.resources))
 
 
 def _revoke_leases(box: BoxState, works: list[Work]) -> list[Decision]:

@@ -8,6 +8,7 @@ import msgspec
 from lomara.agent.box import Box
 from lomara.agent.connector import Connector
 from lomara.agent.site.availability import Availability
+from lomara.agent.site.devices import DeviceAllocator
 from lomara.agent.site.egress import EgressLog
 from lomara.agent.site.frozen import FrozenFiles, get_frozen_path
 from lomara.agent.site.policy import TIMINGS_SCALAR, Policy
@@ -33,6 +34,7 @@ class SiteHost(BoxHost):
         self.egress_log = egress_log
         self.policy_error: str | None = None  # Why the policy file cannot be applied now.
         self._pool = TrainerPool(state.log_directory)
+        self._devices = DeviceAllocator()
         self._programs = Programs(state)
         self._frozen_files = FrozenFiles(state.cache)
         self.availability = Availability(self._pool, self._programs)
@@ -104,6 +106,7 @@ class SiteHost(BoxHost):
             self.policy,
             self.state,
             self._pool,
+            self._devices,
             self._programs,
             history,
             self.clock,

@@ -12,6 +12,7 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct, to_builtins
 from msgspec.structs import replace
 
+from lomara.agent.site.devices import DEVICES_VARIABLE, list_inherited_devices
 from lomara.protocol.box import (
     CLIPPING_FEATURE,
     CONFIG_LISTS_FEATURE,
@@ -29,6 +30,7 @@ from lomara.protocol.box import (
 )
 from lomara.protocol.bundles import Entry
 from lomara.protocol.eligibility import get_bundle_key
+from lomara.protocol.resources import GpuCount, MemoryMb
 from lomara.protocol.tasks import STANDARD_SCALARS, TrainerConfig
 from lomara.protocol.values import BundleDigest, Name, NonNegativeInt, PositiveFloat
 from lomara.runtime.paths import expand_key_path
@@ -38,6 +40,14 @@ from lomara.transport.proxies import parse_proxy
 # Entries of `scalars` that stand for a merged job's affinity matrix and for a lease's durations.
 AFFINITY_SCALAR = "affinity"
 TIMINGS_SCALAR = "timings"
+
+_GpuId = Annotated[
+    str,
+    Meta(
+        pattern=r"^(0|[1-9][0-9]*|(GPU|MIG)-[0-9A-Za-z/-]+)\Z",
+        description="a GPU's index, or its UUID as `nvidia-smi -L` prints it",
+    ),
+]
 
 
 class _Table(Struct, kw_only=True, forbid_unknown_fields=True):
@@ -55,6 +65,29 @@ class CapacityPolicy(_Table):
     # more updates an hour. It is off because a site may count on fixed slices. Turn it on if the
     # network can carry uplink_mbps all the time. See journal/suspension.md.
     borrow_uplink: bool = False
+    memory_mb: MemoryMb = 0  # For the leases of tasks that set memory_mb.
+    # Their number, or their indexes or UUIDs. None: every lease sees the agent's GPUs.
+    gpus: GpuCount | Annotated[tuple[NonNegativeInt | _GpuId, ...], Meta(max_length=64)] | None = (
+        None
+    )
+
+    def __post_init__(self) -> None:
+        devices = self.list_gpus() or ()
+        if len(set(devices)) < len(devices):
+            raise ValueError(f"key `capacity.gpus`: expected each GPU once, got {list(devices)}")
+
+    def list_gpus(self) -> tuple[str, ...] | None:
+        """Return the declared GPUs as entries of CUDA_VISIBLE_DEVICES."""
+        if not isinstance(self.gpus, int):
+            return None if self.gpus is None else tuple(map(str, self.gpus))
+        if (inherited := list_inherited_devices()) is None:
+            return tuple(map(str, range(self.gpus)))
+        if len(inherited) < self.gpus:
+            raise ValueError(
+                f"key `capacity.gpus`: it is {self.gpus}, but the agent's {DEVICES_VARIABLE} "
+                f"lists {len(inherited)}"
+            )
+        return tuple(inherited[: self.gpus])
 
 
 class DatasetPolicy(_Table):
@@ -175,6 +208,8 @@ class Policy(_Table):
                 self.capacity.slot_count if suspended_count is None else suspended_count
             ),
             borrows_uplink=self.capacity.borrow_uplink,
+            memory_mb=self.capacity.memory_mb,
+            gpus=len(self.capacity.list_gpus() or ()),
             features=(
                 CONFIG_LISTS_FEATURE,
                 CLIPPING_FEATURE,

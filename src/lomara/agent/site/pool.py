@@ -143,6 +143,13 @@ class TrainerPool:
         self._leased[process] = compute_units
         self._update_cpus()
 
+    def discard_device_users(self, devices: tuple[str, ...]) -> None:
+        """Kill the idle processes that see one of `devices`, since they may keep its memory."""
+        for process in list(self._idle):
+            visible_devices = process.program.visible_devices
+            if set(devices).intersection(devices if visible_devices is None else visible_devices):
+                self._discard_process(process)
+
     def release_process(self, process: TrainerProcess) -> None:
         """Take back a process in any state."""
         self._leased.pop(process, None)

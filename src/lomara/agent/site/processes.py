@@ -17,6 +17,7 @@ import msgspec
 import psutil
 
 from lomara.agent.site.descendants import has_stray_process
+from lomara.agent.site.devices import DEVICES_VARIABLE
 from lomara.agent.site.output import OutputRelay
 from lomara.agent.site.programs import Program
 from lomara.agent.site.sandbox import TEMPORARY_DIRECTORY, receive_outputs, send_inputs
@@ -78,6 +79,8 @@ class TrainerProcess:
             command[:0] = sandbox.create_command(self._exchange_directory, policy.directory)
             environment = sandbox.create_environment()
         environment.update(dict.fromkeys(_THREAD_VARIABLES, str(thread_count)))
+        if program.visible_devices is not None:
+            environment[DEVICES_VARIABLE] = ",".join(program.visible_devices)
         # This pair carries nothing. If the agent dies, it makes the subreaper kill the tree.
         self._parent_link, child_link = socket.socketpair()
         arguments, variables = create_subreaper_command(

@@ -69,6 +69,7 @@ class Program:
     task_directories: dict[str, Path] = field(default_factory=dict, compare=False)  # By task name.
     dataset_settings: str = field(default="", compare=False)  # Its name, path and options.
     private_tasks: tuple[Path, ...] = ()  # A private task's bundle shares no process with another.
+    visible_devices: tuple[str, ...] | None = None  # As in DeviceAssignment.
 
 
 class Programs:

@@ -5,10 +5,11 @@ import logging
 import tempfile
 import time
 from collections.abc import Awaitable, Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import TypeVar
 
 from lomara.agent.lease import add_non_finite_markers, select_scalars
+from lomara.agent.site.devices import DeviceAllocator
 from lomara.agent.site.frozen import get_frozen_path
 from lomara.agent.site.policy import AFFINITY_SCALAR, TIMINGS_SCALAR, Policy
 from lomara.agent.site.pool import TrainerPool
@@ -65,6 +66,7 @@ class TrainerWork:
         policy: Policy,
         state: StateDirectory,
         pool: TrainerPool,
+        device_allocator: DeviceAllocator,
         programs: Programs,
         history: TaskHistory,
         clock: ClusterClock,
@@ -79,6 +81,7 @@ class TrainerWork:
         self._policy = policy
         self._programs = programs
         self._pool = pool
+        self._device_allocator = device_allocator
         member_scalars = grant.member_scalars or {x.task: grant.scalars for x in grant.members}
         allowed_names = set(policy.scalars) - {AFFINITY_SCALAR, TIMINGS_SCALAR}
         self._scalar_names = {
@@ -165,9 +168,15 @@ class TrainerWork:
     async def _acquire_process(self) -> None:
         grant = self._grant
         program, self._state_directories = await self._programs.prepare_program(grant, self._policy)
+        self._devices = self._device_allocator.assign_devices(
+            grant.lease, tuple(grant.members), grant.gpus, self._policy.capacity.list_gpus()
+        )
+        program = replace(program, visible_devices=self._devices.visible_devices)
         self.process = await self._pool.acquire_process(
             program, grant.compute_units, frozenset(grant.tenants)
         )
+        if self._devices.is_exclusive:
+            self._pool.discard_device_users(self._devices.used_devices)
         self._has_process = True
         self._update_compute_units()
 
@@ -199,6 +208,7 @@ class TrainerWork:
         if self._has_process:
             self._has_process = False
             self._pool.release_process(self.process)
+        self._device_allocator.release_devices(self._grant.lease)
 
     async def _evaluate_model(self) -> HeldOutMetrics:
         if (summary := (await self._run_trainer(train=False)).evaluation) is None:
@@ -251,6 +261,8 @@ class TrainerWork:
             encoding=grant.encoding,
             quantization=grant.quantization,
             work_fraction=grant.work_fraction,
+            slot_index=self._devices.slot_index,
+            devices=self._devices.used_devices if self._devices.is_exclusive else (),
             train=train,
             measure_affinity=self._measure_affinity,
             buffer_tensors=grant.buffer_tensors,

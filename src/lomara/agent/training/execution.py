@@ -107,6 +107,8 @@ class Execution:
             state_directory=Path(request.state_directories[index]),
             work_fraction=request.work_fraction,
             trunk_names=self._trunk_names,
+            slot_index=request.slot_index,
+            devices=request.devices,
             measure_affinity=request.measure_affinity,
         )
 

@@ -39,6 +39,8 @@ class WorkRequest(Struct, kw_only=True):
     quantization: Quantization | None = None
     frozen_path: str | None = None  # The tensors for which the model has placeholders.
     watched_directory: str | None = None  # See WorkReply.has_changed_files.
+    slot_index: int = 0
+    devices: tuple[str, ...] = ()
 
 
 class UpdateSummary(Struct):
