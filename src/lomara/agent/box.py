@@ -168,8 +168,9 @@ class Box:
     def _stop_excess_leases(self) -> None:
         """A Welcome would revoke the same leases, but a disconnected box gets none."""
         leases = [lease for lease in self._leases.values() if not lease.is_stopping]
-        for is_running in (True, False):
-            group = [lease for lease in leases if bool(lease.uplink_mbps) == is_running]
+        # The running and the suspended leases have separate limits, but share memory and GPUs.
+        for states in ({True}, {False}, {True, False}):
+            group = [x for x in leases if bool(x.uplink_mbps) in states and not x.is_stopping]
             while exceeds_capacity(self.capacity, [(x.grant, x.uplink_mbps) for x in group]):
                 group.pop().stop("revoked")
 
