@@ -28,6 +28,7 @@ from lomara.protocol.link import (
     RoundInputs,
     SumsCompacted,
 )
+from lomara.protocol.placement import SHORT_ROUND_SECONDS
 from lomara.protocol.tasks import Member
 from lomara.protocol.tensors import Buffer, get_update_layout, parse_layout
 from lomara.protocol.tensors.declaration import record_orders
@@ -43,9 +44,6 @@ logger = logging.getLogger(__name__)
 
 # An aggregation that takes more real seconds is logged.
 SLOW_AGGREGATION_SECONDS = 1.0
-# After a round of fewer real seconds, the workers load its model while the leader publishes it.
-# A longer round gains too little for a request to every worker. See journal/short-rounds.md.
-SHORT_ROUND_SECONDS = 10.0
 
 RoundOrder = AccumulateSums | CompactSums | AggregateRound | ComposeJob
 

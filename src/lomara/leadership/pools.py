@@ -6,6 +6,7 @@ from lomara.core.rounds.sealing import get_end_time
 from lomara.core.state import Box, ClusterState, Job, Worker
 from lomara.leadership.credits import CreditLedger
 from lomara.leadership.routing import UploadRouter
+from lomara.leadership.short_rounds import choose_round_worker
 
 # A site's sums cross the wide-area link, so fewer of them pay for a handshake with another of its
 # gateways, unless the update is smaller than this. min_sum_size needs them together in any case.
@@ -66,6 +67,9 @@ class WorkerPools:
             return min(names, key=self._ledger.get_load)
         if is_required:
             return box.worker  # Its full gateway must not hold back the job at every other site.
+        pool, has_credit = self._central_router.pool, self._ledger.has_credit
+        if is_training and (name := choose_round_worker(self._state, job, pool, has_credit)):
+            return name
         return self._central_router.choose_worker(job, uplink_mbps, box.worker, is_training)
 
     def has_credit(self, job: Job) -> bool:

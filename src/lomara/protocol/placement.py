@@ -9,6 +9,9 @@ from lomara.protocol.values import Blob
 
 RELAY_FAN_OUT = 4
 HANDSHAKE_BYTES = 3e6  # What a TLS handshake costs, in equally costly bytes.
+# A round of at most these real seconds is short: its fixed costs are worth further requests and
+# handshakes. See journal/short-rounds.md.
+SHORT_ROUND_SECONDS = 10.0
 # More nodes make sums faster than one reducer can receive them.
 _MAX_SOLE_ADDER_NODE_COUNT = 3
 
