@@ -118,6 +118,7 @@ async def test_one_aggregation_fits_the_memory_budget():
     order = mock.Mock(
         inputs=RoundInputs("job", 1, [], Blob("0-model", "", len(model), []), []),
         total_weight=1.0,
+        work_scale=1.0,
         noise_deviation=0.0,
         optimizer=OptimizerSpec(),
         **dict.fromkeys(["optimizer_state", "head_rules", "statistics", "patch_bits", "frozen"]),

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from lomara.core import commands
 from lomara.core.boxes.site_rules import get_site_rules
+from lomara.core.leases.lifecycle import get_job_leases
 from lomara.core.state import AuditEntry, ClusterState, EnrolmentToken, Refusal
 from lomara.core.tasks.archives import select_archive_records
 from lomara.leadership.controller import Controller
@@ -113,6 +114,7 @@ class CommandSequence:
             self.release_revoked_leases: 2,
             self.upload_updates: 6,
             self.finish_aggregations: 6,
+            self.commit_held_sums: 2,
             self.advance_time: 8,
             self.fail_worker: 1,
             self.connect_worker: 2,
@@ -230,16 +232,36 @@ class CommandSequence:
                 reports.append(link.SumStored(self.create_blob(), [update], origin))
             self.report(*reports)
 
+    def create_result(self, job, round_id):
+        members = [self.create_blob() for _ in job.tasks] if len(job.tasks) > 1 else []
+        model, *others = (self.create_blob() for _ in range(3))
+        return link.RoundAggregated(job.name, round_id, model, 1.0, members, *others)
+
+    def commit_held_sums(self):
+        """Offer each job's open updates with a result, whatever the state of its round."""
+        for job in list(self.state.jobs.values()):
+            sums = []
+            for lease in get_job_leases(self.state, job):
+                if lease.train and lease.decision == "open" and self.draw_bool(0.95):
+                    update = link.Update(lease.id, 10, 10.0, 1.0, self.create_scalars(lease))
+                    if len(lease.tasks) > 1 and self.draw_bool(0.1):
+                        update.members = {lease.tasks[0]: link.MemberWeight(0, 0.0)}
+                    blob = self.create_blob()
+                    report = link.SumStored(Blob(blob.id, blob.digest, blob.size, []), [update])
+                    sums.append(commands.HeldSum(lease.upload_worker, report))
+            self.request(commands.CommitRound(sums, self.create_result(job, job.open_round.id)))
+
     def finish_aggregations(self):
         for job in list(self.state.jobs.values()):
             current = job.open_round
             if job.model_id is None:
                 self.report(link.JobComposed(job.name, current.id, self.create_blob()))
             elif job.sealed_round:
-                members = [self.create_blob() for _ in job.tasks] if len(job.tasks) > 1 else []
-                model, *others = (self.create_blob() for _ in range(3))
-                round_id = job.sealed_round.id
-                self.report(link.RoundAggregated(job.name, round_id, model, 1.0, members, *others))
+                result = self.create_result(job, job.sealed_round.id)
+                if self.draw_bool(0.2):
+                    self.request(commands.PublishRound(result))
+                else:
+                    self.report(result)
             elif len(current.sums) > 1:
                 end_index = current.sums[-1].end_index
                 self.report(link.SumsCompacted(current.id, end_index, self.create_blob()))

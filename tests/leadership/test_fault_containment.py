@@ -8,7 +8,7 @@ from support.scenario import WORKER
 from lomara.core import commands
 from lomara.core.leases import lifecycle as leases
 from lomara.core.rounds import sealing as rounds
-from lomara.leadership.aggregation import AggregationDispatcher
+from lomara.leadership import preparation
 from lomara.leadership.controller import Controller
 from lomara.protocol import link
 from lomara.protocol.errors import LomaraError
@@ -61,15 +61,15 @@ def test_refused_grant_skips_only_its_box(replicas, monkeypatch, caplog):
 
 
 def test_job_without_an_aggregation_order_does_not_stop_the_others(monkeypatch, caplog):
-    scenario, create_order = IdentifiedScenario(), AggregationDispatcher._create_aggregation
+    scenario, create_order = IdentifiedScenario(), preparation.create_aggregation
     for name in "xy":
         scenario.submit(name)
         scenario.upload(scenario.grant("a", name))
     scenario.advance(60)
     monkeypatch.setattr(
-        AggregationDispatcher,
-        "_create_aggregation",
-        lambda self, job: 1 / 0 if job.name == "x" else create_order(self, job),
+        preparation,
+        "create_aggregation",
+        lambda state, job, sealed: 1 / 0 if job.name == "x" else create_order(state, job, sealed),
     )
 
     orders = collect_orders(Controller(scenario.state), 2)

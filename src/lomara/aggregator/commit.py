@@ -5,8 +5,9 @@ verdict yet. Only a verdict answers it. A verdict that refuses a sum returns its
 to waiting: a new sum is built from the raw updates, and nothing is ever subtracted.
 """
 
+import contextlib
 from collections import Counter
-from collections.abc import Callable, Hashable, Sequence
+from collections.abc import Callable, Hashable, Iterator, Sequence
 from dataclasses import dataclass
 from itertools import islice
 from typing import Generic, TypeVar
@@ -130,6 +131,15 @@ class SumCommitter(Generic[Key]):
                 batch.updates = group
                 for update in group:
                     self.withdraw_update(batch.key, update.lease)
+
+    @contextlib.contextmanager
+    def hold_batch(self, batch: Batch[Key]) -> Iterator[None]:
+        """A held sum waits for its round's other updates, so those must not wait for it."""
+        self._finish_storing(batch)
+        try:
+            yield
+        finally:
+            self._storing_counts[batch.key] += 1
 
     def record_stored(self, batch: Batch[Key], report: SumStored) -> None:
         """The batch's sum is fsynced on report.blob.nodes, and the caller sends the report."""

@@ -29,6 +29,8 @@ from lomara.protocol.link import (
     Report,
     ReportFrame,
     RoundAggregated,
+    RoundPrepared,
+    SumHeld,
     SumStored,
     WorkerInfo,
 )
@@ -49,6 +51,7 @@ MAX_UNCOMMITTED_FRAME_COUNT = 8
 # Past this many uncommitted reports, the worker admits no new box.
 MAX_BACKLOG_COUNT = 50_000
 _MAX_REPORT_BYTES = 8 * 2**20  # Of a frame with several reports. The leader limits a gateway's.
+_URGENT_REPORT_TYPES = (SumStored, SumHeld, RoundAggregated, RoundPrepared)
 
 _encode = msgspec.msgpack.Encoder().encode
 _frame_decoder = msgspec.msgpack.Decoder(OrderFrame)
@@ -97,6 +100,11 @@ class LeaderLink(LinkDialer):
     def is_congested(self) -> bool:
         return self._backlog_count > MAX_BACKLOG_COUNT
 
+    @property
+    def is_paced(self) -> bool:
+        """Whether the leader limits the rate of frames, and so prepares no round."""
+        return self._frame_interval > 0
+
     def check_quorum(self) -> None:
         if not self.has_quorum:
             raise LomaraError("no_quorum", f"node {self._settings.node} cannot reach a leader")
@@ -110,7 +118,7 @@ class LeaderLink(LinkDialer):
     def send_report(self, report: Report) -> None:
         self._queued.append(report)
         self._backlog_count += 1
-        if isinstance(report, SumStored | RoundAggregated) or not self._is_collecting:
+        if isinstance(report, _URGENT_REPORT_TYPES) or not self._is_collecting:
             self._has_output.set()
 
     def _get_timeout_factor(self) -> float:
@@ -145,14 +153,18 @@ class LeaderLink(LinkDialer):
         self._listener.on_link_opened(is_new_session)
 
     def _process_frame(self, frame: OrderFrame) -> None:
+        if frame.is_committed:
+            self._record_commit(frame)
+        for order in frame.orders:
+            self._listener.on_order(order)
+
+    def _record_commit(self, frame: OrderFrame) -> None:
         self._frame_cluster_time, self.frame_wall_time = frame.time, frame.wall_time
         self._frame_real_time = time.monotonic()
         self._record_frame()
         while self._uncommitted and self._uncommitted[0].sequence <= frame.committed_sequence:
             self._backlog_count -= len(self._uncommitted.popleft().reports)
         self._frame_interval = frame.interval
-        for order in frame.orders:
-            self._listener.on_order(order)
 
     async def _send_frames(self, socket: aiohttp.ClientWebSocketResponse) -> None:
         with contextlib.suppress(*LINK_ERRORS):

@@ -14,6 +14,7 @@ from lomara.aggregation.rounding import add_rounding
 from lomara.aggregation.statistics import Statistics, extract_statistics
 from lomara.aggregator.context import AGGREGATION_MEMORY_SHARE, THREADS_PER_OPERATION, WorkerContext
 from lomara.aggregator.noise import add_gaussian_noise
+from lomara.aggregator.preparation import PreparedRounds, is_short_round
 from lomara.aggregator.reduction import RoundReducer
 from lomara.aggregator.subtotals import SubtotalStore
 from lomara.protocol.errors import LomaraError
@@ -28,7 +29,6 @@ from lomara.protocol.link import (
     RoundInputs,
     SumsCompacted,
 )
-from lomara.protocol.placement import SHORT_ROUND_SECONDS
 from lomara.protocol.tasks import Member
 from lomara.protocol.tensors import Buffer, get_update_layout, parse_layout
 from lomara.protocol.tensors.declaration import record_orders
@@ -36,7 +36,7 @@ from lomara.protocol.tensors.frozen import describe_whole_model
 from lomara.protocol.tensors.members import combine_member_tensors
 from lomara.protocol.tensors.normalization import list_statistic_names
 from lomara.protocol.tensors.quantizer import measure_quantized_size
-from lomara.protocol.values import Blob, FileInfo, get_blob_creation_time
+from lomara.protocol.values import Blob, FileInfo
 from lomara.runtime.concurrency import ByteLimiter
 from lomara.transport.messages import PrefetchModel
 
@@ -79,6 +79,7 @@ class RoundAggregator:
         self._worker_name = subtotals.worker_name
         self._subtotals = subtotals
         self._reducer = RoundReducer(context, subtotals)
+        self.preparations = PreparedRounds(context, self._worker_name, self._produce_version)
         self._running: dict[str, _RunningOrder] = {}  # By job name.
         self._limiter = ByteLimiter(context.get_memory_share(AGGREGATION_MEMORY_SHARE))
 
@@ -122,6 +123,8 @@ class RoundAggregator:
         context = self._context
         match order:
             case AccumulateSums(inputs):
+                if self.preparations.is_preparing(inputs.job, inputs.round_id):
+                    return
                 # A new reducer then need not fetch the model after the seal.
                 if context.config.name not in inputs.model.nodes:
                     self.prefetch_model(inputs.model, inputs.job)
@@ -132,10 +135,8 @@ class RoundAggregator:
                 report = SumsCompacted(inputs.round_id, inputs.sums[-1].end_index, blob)
                 context.link.send_report(report)
             case AggregateRound():
-                async with self._reserve_memory(order):
-                    with context.blobs.hold_horizon(context.link.get_cluster_time()):
-                        context.link.send_report(aggregated := await self._aggregate_round(order))
-                self._announce_model(aggregated.model, order.inputs)
+                result = await self.preparations.take_result(order)
+                context.link.send_report(result or await self._produce_version(order))
             case ComposeJob():
                 models = [await self._load_model(blob, order.job) for blob in order.models]
                 trunk = await self._load_model(order.trunk, order.job) if order.trunk else None
@@ -154,6 +155,16 @@ class RoundAggregator:
                     layout = get_update_layout(parse_layout(model), order.encoding)
                     composed.update_bytes = layout.size
                 context.link.send_report(composed)
+
+    async def _produce_version(self, order: AggregateRound) -> RoundAggregated:
+        """The caller reports the result at once, which keeps its blobs referenceable."""
+        context = self._context
+        async with self._reserve_memory(order):
+            with context.blobs.hold_horizon(context.link.get_cluster_time()):
+                result = await self._aggregate_round(order)
+        # The caller's report goes first.
+        asyncio.get_running_loop().call_soon(self._announce_model, result.model, order.inputs)
+        return result
 
     @contextlib.asynccontextmanager
     async def _reserve_memory(self, order: AggregateRound) -> AsyncIterator[None]:
@@ -180,8 +191,7 @@ class RoundAggregator:
     def _announce_model(self, model: Blob, inputs: RoundInputs) -> None:
         """Once the grants are out, a fetch would queue behind the boxes' downloads."""
         context, peers = self._context, self._context.blobs.peers
-        cluster_seconds = context.link.get_cluster_time() - get_blob_creation_time(inputs.model.id)
-        if context.cluster_clock.to_real_seconds(cluster_seconds) > SHORT_ROUND_SECONDS:
+        if not is_short_round(context, inputs.model):
             return
         request = PrefetchModel(inputs.job, model, inputs.model.id)
 

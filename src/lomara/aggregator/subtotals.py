@@ -28,7 +28,9 @@ IDLE_ROUND_SECONDS = 1.0  # Without a subtotal.
 
 
 def compute_subtotal_key(sums: Sequence[SumInput]) -> str:
-    return compute_digest(" ".join(sorted(item.blob.id for item in sums)).encode())
+    """The scales count too, because an uncommitted order may have had others."""
+    terms = sorted(f"{item.blob.id}*{item.scale!r}" for item in sums)
+    return compute_digest(" ".join(terms).encode())
 
 
 class RangeError(LomaraError):
@@ -44,7 +46,7 @@ class Subtotal(NamedTuple):
     """Immutable, so that it can be sent or stored while its successor is computed."""
 
     key: str
-    blob_ids: frozenset[str]
+    scales: dict[str, float]  # Of its sums, by blob ID.
     layout: Layout  # Of `data`.
     data: memoryview
 
@@ -140,7 +142,7 @@ class SubtotalStore:
     def drop_subtotals(self, deleted_blob_ids: Collection[str]) -> None:
         """A sum is deleted once it is published or compacted, which outdates its subtotal."""
         for state in self._rounds.values():
-            if state.subtotal and not state.subtotal.blob_ids.isdisjoint(deleted_blob_ids):
+            if state.subtotal and not state.subtotal.scales.keys().isdisjoint(deleted_blob_ids):
                 state.subtotal = None
 
     def free_memory(self, size: int, round_id: int) -> None:
@@ -177,17 +179,17 @@ class SubtotalStore:
 
     async def _replace_subtotal(self, state: _Round, inputs: RoundInputs, key: str) -> Subtotal:
         context = self._context
-        blob_ids = frozenset(item.blob.id for item in inputs.sums)
+        scales = {item.blob.id: item.scale for item in inputs.sums}
         batch_size = context.get_memory_share(SUM_MEMORY_SHARE) // inputs.sums[0].blob.size
         batch_size = max(2, min(batch_size, MAX_CONCURRENT_SUM_COUNT))
         async with state.lock:
-            if state.subtotal and not state.subtotal.blob_ids <= blob_ids:
+            if state.subtotal and not state.subtotal.scales.items() <= scales.items():
                 state.subtotal = None
             previous = state.subtotal
             if previous and previous.key == key:
                 return previous
             remaining = [
-                item for item in inputs.sums if not (previous and item.blob.id in previous.blob_ids)
+                item for item in inputs.sums if not (previous and item.blob.id in previous.scales)
             ]
             layout = previous.layout if previous else await self._load_layout(inputs)
             data = context.buffers.allocate(layout.size)
@@ -205,7 +207,7 @@ class SubtotalStore:
                     thread_count=THREADS_PER_OPERATION,
                 )
                 terms = []
-            state.subtotal = Subtotal(key, blob_ids, layout, data)
+            state.subtotal = Subtotal(key, scales, layout, data)
             return state.subtotal
 
     async def _load_layout(self, inputs: RoundInputs) -> Layout:

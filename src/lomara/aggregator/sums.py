@@ -96,13 +96,18 @@ class ReplicatedSumStore:
         self._context = context
 
     async def store_sum(
-        self, total: memoryview, tickets: Sequence[Ticket], updates: list[Update]
+        self,
+        total: memoryview,
+        tickets: Sequence[Ticket],
+        updates: list[Update],
+        held_blob: Blob | None = None,
     ) -> SumStored:
+        """held_blob names a sum that the leader already knows."""
         context, ticket = self._context, tickets[0]
         # The job's name places the second copy on its reducer, and the lease ID spreads them.
         key = ticket.job if is_reducer_sole_adder(context.directory.workers) else ticket.lease
         try:
-            blob = await self._store_blob(total, key, ticket.train_seconds)
+            blob = await self._store_blob(total, key, ticket.train_seconds, held_blob)
         except LomaraError as error:
             directory = context.directory
             if context.node in directory.excluded_nodes and directory.has_alternative_node:
@@ -111,7 +116,9 @@ class ReplicatedSumStore:
             raise
         return SumStored(blob, updates, SumOrigin(ticket.model.id, ticket.task_ids))
 
-    async def _store_blob(self, total: memoryview, key: str, train_seconds: float) -> Blob:
+    async def _store_blob(
+        self, total: memoryview, key: str, train_seconds: float, held_blob: Blob | None
+    ) -> Blob:
         """An excluded worker abandons a sum that takes longer than training its updates again.
 
         It needs a node on which that size was not overdue, so sums complete if every link is slow.
@@ -119,7 +126,7 @@ class ReplicatedSumStore:
         context, size, seconds = self._context, len(total), 0.0
         max_seconds = get_transfer_timeout(size)
         now = context.link.get_cluster_time()
-        store = asyncio.create_task(context.blobs.store(total, now, key))
+        store = asyncio.create_task(context.blobs.store(total, now, key, blob=held_blob))
         try:
             while not (await asyncio.wait([store], timeout=OVERDUE_CHECK_SECONDS))[0]:
                 seconds += OVERDUE_CHECK_SECONDS
@@ -291,8 +298,11 @@ class SumWriter:
         else:
             context.statistics.sum_count += 1
             self._committer.record_stored(batch, report)
-            context.link.send_report(report)
+            self._report_sum(report)
         self._start_batches(batch.key)
+
+    def _report_sum(self, report: SumStored) -> None:
+        self._context.link.send_report(report)
 
     def _reserve_memory(
         self, size: int, ticket: Ticket

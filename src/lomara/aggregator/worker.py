@@ -14,13 +14,13 @@ from lomara.aggregator.context import (
     UPLOAD_MEMORY_SHARE,
     WorkerContext,
 )
-from lomara.aggregator.flush import FlushRule
 from lomara.aggregator.gateway_sums import GatewaySumReceiver
+from lomara.aggregator.held_sums import HoldingSumWriter
 from lomara.aggregator.ingest import IngestWorker, ListenSettings
 from lomara.aggregator.rounds import RoundAggregator
 from lomara.aggregator.statistics import WorkerStatistics
 from lomara.aggregator.subtotals import SubtotalStore
-from lomara.aggregator.sums import ReplicatedSumStore, SumWriter
+from lomara.aggregator.tickets import SumKey
 from lomara.config import (
     NodeConfig,
     get_bulk_offset,
@@ -66,7 +66,7 @@ def _describe_worker(config: NodeConfig, index: int) -> link.WorkerInfo:
     )
 
 
-class Worker(IngestWorker[WorkerContext, SumWriter]):
+class Worker(IngestWorker[WorkerContext, HoldingSumWriter]):
     """A worker of one of the cluster's own nodes also stores blobs and aggregates rounds."""
 
     def __init__(self, config: NodeConfig, index: int) -> None:
@@ -80,13 +80,10 @@ class Worker(IngestWorker[WorkerContext, SumWriter]):
             config.total_worker_count,
         )
         sum_bytes = context.get_memory_share(SUM_MEMORY_SHARE)
-        sums = SumWriter(
-            context,
-            FlushRule(context.cluster_clock),
-            ReplicatedSumStore(context),
-            SumCommitter(MAX_BATCH_SIZE if config.cluster.group_commit else 1),
-            sum_bytes,
+        committer: SumCommitter[SumKey] = SumCommitter(
+            MAX_BATCH_SIZE if config.cluster.group_commit else 1
         )
+        sums = HoldingSumWriter(context, committer, sum_bytes)
         listen = ListenSettings(
             config.listen_host,
             config.get_listen_port(get_control_offset(index)),
@@ -110,6 +107,7 @@ class Worker(IngestWorker[WorkerContext, SumWriter]):
 
     async def maintain(self) -> None:
         self._subtotals.drop_idle_rounds()
+        self._rounds.preparations.drop_expired_preparations()
 
     async def finish_work(self) -> None:
         """Uploads with a checkpoint are not waited for, because the next process resumes them."""
@@ -181,6 +179,10 @@ class Worker(IngestWorker[WorkerContext, SumWriter]):
                 | link.ComposeJob()
             ):
                 self._rounds.start_order(order)
+            case link.StoreSum(blob_id):
+                self._sums.release_sum(blob_id)
+            case link.PrepareRound():
+                self._rounds.preparations.start_preparation(order)
             case link.CopyBlob(blob, progress_seconds):
                 context.tasks.start(context.blobs.repair_copy(blob, progress_seconds))
             case link.DeleteBlobs(blob_ids):

@@ -7,10 +7,10 @@ from lomara.core.evaluations.state import VersionKey
 from lomara.core.state import AuditEntry, EnrolmentToken, Refusal
 from lomara.protocol.api import RevocationKind
 from lomara.protocol.identifiers import UNASSIGNED_TASK_ID
-from lomara.protocol.link import Report, Tagged, WorkerInfo
+from lomara.protocol.link import Report, RoundAggregated, SumStored, Tagged, WorkerInfo
 from lomara.protocol.site_api import SiteRules
 from lomara.protocol.tasks import ModelInfo, TaskSpec
-from lomara.protocol.values import Blob, FileInfo
+from lomara.protocol.values import Blob, FileInfo, Record
 
 TaskAction = Literal["pause", "resume", "cancel", "delete"]
 
@@ -91,6 +91,24 @@ class CompleteRound(Tagged):
     """Every eligible box has contributed, so the job's open round is due if it has its minimum."""
 
     job: str
+
+
+class PublishRound(Tagged):
+    """Publish a result that was aggregated before the commit of its round's seal."""
+
+    result: RoundAggregated
+
+
+class HeldSum(Record):
+    worker: str
+    report: SumStored  # Its blob has no nodes.
+
+
+class CommitRound(Tagged):
+    """Acknowledge the sums, seal the open round and publish `result`, or do none of these."""
+
+    sums: list[HeldSum]
+    result: RoundAggregated
 
 
 class ChangeSlices(Tagged):
@@ -306,6 +324,8 @@ Command = (
     | PreemptLease
     | DelayRound
     | CompleteRound
+    | PublishRound
+    | CommitRound
     | ChangeSlices
     | ChangeWork
     | StopCancelledLeases

@@ -21,7 +21,7 @@ from lomara.core.leases import elastic, queued, slices
 from lomara.core.leases import lifecycle as leases
 from lomara.core.leases.extensions import extend_lease
 from lomara.core.leases.reservations import reserve_members
-from lomara.core.rounds import publication
+from lomara.core.rounds import direct, publication
 from lomara.core.rounds import sealing as rounds
 from lomara.core.state import Worker
 from lomara.core.tasks import administration as tasks
@@ -48,6 +48,10 @@ def apply_command(context: Context, command: commands.Command) -> None:
             rounds.delay_round(context, command)
         case commands.CompleteRound(name):
             rounds.complete_round(context, state.jobs[name])
+        case commands.CommitRound():
+            direct.commit_round(context, command)
+        case commands.PublishRound(result):
+            publication.publish_round(context, result)
         case commands.ApplyReports():
             _apply_reports(context, command)
         case commands.AdvanceTime(time, max_blob_horizon):
@@ -224,7 +228,13 @@ def apply_report(context: Context, worker: Worker, report: link.Report) -> None:
             blobs.reconcile_copies(state, worker.info.node, lost=[blob_id], found=[])
         case link.SpoolChanged(spool_bytes):
             worker.info = replace(worker.info, spool_bytes=spool_bytes)
-        case link.Inventory() | link.CopyProgress() | link.OrderFailed():
+        case (
+            link.Inventory()
+            | link.CopyProgress()
+            | link.OrderFailed()
+            | link.SumHeld()
+            | link.RoundPrepared()
+        ):
             pass  # These concern only the leader's soft state.
         case _:
             assert_never(report)

@@ -5,21 +5,10 @@ from collections import Counter, defaultdict
 from collections.abc import Collection, Set
 from dataclasses import dataclass, field
 
-from lomara.core.blobs import get_blob
-from lomara.core.jobs.members import create_head_rules, get_optimizer
-from lomara.core.jobs.patches import plan_patch_bits
-from lomara.core.rounds.learning_rates import (
-    compute_mean_staleness,
-    compute_recent_staleness,
-    set_default_learning_rate,
-)
-from lomara.core.rounds.normalization import compute_work_scale
-from lomara.core.rounds.statistics import plan_statistics
-from lomara.core.state import ClusterState, Job, Round, Worker
-from lomara.core.tasks.frozen import find_job_frozen
-from lomara.core.tasks.privacy import compute_noise_deviation
+from lomara.core.state import ClusterState, Job, Worker
 from lomara.leadership.credits import CreditLedger
-from lomara.leadership.manifests import encode_manifests
+from lomara.leadership.preparation import CompletionTest, RoundPreparer
+from lomara.leadership.round_orders import create_composition, create_inputs
 from lomara.leadership.routing import assign_reducers
 from lomara.protocol.link import (
     AccumulateSums,
@@ -30,14 +19,10 @@ from lomara.protocol.link import (
     Order,
     OrderFailed,
     RoundAggregated,
-    RoundInputs,
-    SumInput,
     SumsCompacted,
 )
 from lomara.protocol.placement import assign_sums, rank_workers
-from lomara.protocol.tasks import list_tensor_orders
 
-MANIFEST_FORMAT_VERSION = 1
 # A round is compacted when one worker has added this many bytes of its sums, which bounds the disk
 # that they take and the work of adding them again elsewhere.
 COMPACTION_BYTES = 2 * 10**9
@@ -94,13 +79,24 @@ def _is_result_missing(
     return is_part_awaited and report.end_index == sealed.sums[-1].end_index
 
 
+def _is_compacting(job: Job, assignment: Assignment) -> bool:
+    current = job.open_round
+    return bool(current.sums) and assignment.compacting > (current.id, current.sums[0].end_index)
+
+
 class AggregationDispatcher:
     def __init__(
-        self, state: ClusterState, orders: defaultdict[str, list[Order]], credits: CreditLedger
+        self,
+        state: ClusterState,
+        orders: defaultdict[str, list[Order]],
+        credits: CreditLedger,
+        is_complete: CompletionTest = lambda job, predicted: False,
     ) -> None:
         self._state = state
         self._orders = orders
         self._credits = credits
+        self.preparer = RoundPreparer(state, self._find_idle_reducer, is_complete)
+        self._workers: dict[str, Worker] = {}  # As in the last plan.
         self.waiting_count = 0  # Of the aggregations that the last plan found no credit for.
         self._assignments: dict[str, Assignment] = {}
         self._failures: dict[str, OrderFailed] = {}  # The last of each job's final orders.
@@ -151,15 +147,26 @@ class AggregationDispatcher:
                 message = f"its {type(report).__name__} was refused, as after a rise of copy_count"
                 self.record_failure(worker_name, OrderFailed(report.round_id, message))
 
+    def _find_idle_reducer(self, job: Job) -> str | None:
+        """Return None if a prediction could delay a sealed round, or a compaction could void it."""
+        if self.waiting_count or not self._workers or self._inherited_job_names:
+            return None
+        self._are_preferences_current = False
+        assignment = self._get_assignment(job, self._workers)
+        if self._state.time < assignment.start_time or _is_compacting(job, assignment):
+            return None
+        return assignment.worker
+
     def plan(self, workers: dict[str, Worker], linked_workers: Set[str]) -> None:
         """`workers` may have aggregations, and linked_workers have connected in this term."""
-        state = self._state
+        state, self._workers = self._state, workers
         if not workers:
             return
         jobs = {job.name: job for job in state.list_active_jobs()}
         for job_name in [name for name in self._assignments if name not in jobs]:
             del self._assignments[job_name]
             self._failures.pop(job_name, None)
+        self.preparer.remove_ended_rounds(jobs)
         self._are_preferences_current = False
         if self._inherited_job_names and linked_workers >= workers.keys():
             self._inherited_job_names.clear()
@@ -176,6 +183,8 @@ class AggregationDispatcher:
             if state.time < assignment.start_time:
                 continue
             if not is_final:
+                if self.preparer.is_preparing(job.name):
+                    continue
                 if order := self._create_preaggregation(job, assignment):
                     self._orders[assignment.worker].append(order)
             elif assignment.final_round_id == round_id:
@@ -197,14 +206,17 @@ class AggregationDispatcher:
                 aggregation_counts[assignment.worker] += 1
                 assignment.final_round_id = (job.sealed_round or job.open_round).id
                 assignment.final_order_time = self._state.time
-                self._orders[assignment.worker].append(self._create_final_order(job))
+                order = self._create_final_order(job, assignment.worker)
+                self._orders[assignment.worker].append(order)
 
-    def _create_final_order(self, job: Job) -> AggregateRound | CompactSums | ComposeJob:
+    def _create_final_order(
+        self, job: Job, worker_name: str
+    ) -> AggregateRound | CompactSums | ComposeJob:
         if job.model_id is None or job.sealed_round is None:
-            return self._create_composition(job)
+            return create_composition(self._state, job)
         if self._state.is_root:
-            return self._create_aggregation(job)
-        return CompactSums(self._create_inputs(job, job.sealed_round), is_urgent=True)
+            return self.preparer.create_sealed_order(job, worker_name)
+        return CompactSums(create_inputs(self._state, job, job.sealed_round), is_urgent=True)
 
     def _has_timed_out(self, order_time: float) -> bool:
         state = self._state
@@ -272,7 +284,7 @@ class AggregationDispatcher:
             MAX_COMPACTION_SUM_COUNT,
             max(MIN_COMPACTION_SUM_COUNT, COMPACTION_BYTES // job.download_bytes),
         )
-        is_compacting = assignment.compacting > (current.id, current.sums[0].end_index) and (
+        is_compacting = _is_compacting(job, assignment) and (
             not self._has_timed_out(assignment.compaction_order_time)
         )
         is_immediate = (
@@ -291,75 +303,10 @@ class AggregationDispatcher:
             delay_seconds = DELAY_SECONDS_PER_SMALL_SUM * len(current.sums)
             interval = max(SMALL_SUM_INTERVAL_SECONDS, delay_seconds)
         assignment.next_preaggregation_time = state.get_time_after(interval)
-        inputs = self._create_inputs(job, current)
+        inputs = create_inputs(state, job, current)
         if len(inputs.sums) >= threshold:
             workers = state.list_node_workers()
             if max(map(len, assign_sums(inputs, assignment.worker, workers).values())) >= threshold:
                 assignment.compacting, assignment.compaction_order_time = position, state.time
                 return CompactSums(inputs)
         return AccumulateSums(inputs)
-
-    def _create_inputs(self, job: Job, source: Round) -> RoundInputs:
-        assert job.model_id is not None
-        sums = [
-            SumInput(
-                get_blob(self._state, item.blob_id),
-                item.start_index,
-                item.end_index,
-                item.scale,
-                item.members,
-            )
-            for item in source.sums
-        ]
-        model = get_blob(self._state, job.model_id)
-        return RoundInputs(job.name, source.id, job.members, model, sums)
-
-    def _create_aggregation(self, job: Job) -> AggregateRound:
-        sealed, state_id = job.sealed_round, job.optimizer_state_id
-        assert sealed is not None
-        optimizer, variance_tensors = get_optimizer(self._state, job)
-        staleness = compute_recent_staleness(optimizer, job.recent_staleness, sealed.entries)
-        manifest = {
-            "format_version": MANIFEST_FORMAT_VERSION,
-            "total_weight": sealed.total_weight,
-            "updates": sealed.entries,
-        }
-        if noise_deviation := compute_noise_deviation(self._state, job, sealed):
-            manifest["noise_deviation"] = noise_deviation
-        if (work_scale := compute_work_scale(sealed.entries)) != 1:
-            manifest["work_scale"] = work_scale
-        statistics = plan_statistics(self._state, job, sealed)
-        if statistics and not statistics.base_weights:
-            manifest["has_lost_base"] = True
-        head_rules = create_head_rules(self._state, job, sealed)
-        first_manifest, *other_manifests = encode_manifests(job, sealed, manifest)
-        patch_bits = plan_patch_bits(self._state, job)
-        return AggregateRound(
-            inputs=self._create_inputs(job, sealed),
-            total_weight=sealed.total_weight,
-            optimizer=set_default_learning_rate(optimizer, staleness),
-            optimizer_state=get_blob(self._state, state_id) if state_id else None,
-            optimizer_members=job.optimizer_members,
-            manifest=first_manifest,
-            other_manifests=tuple(other_manifests),
-            head_rules=head_rules,
-            variance_tensors=variance_tensors,
-            noise_deviation=noise_deviation,
-            statistics=statistics,
-            frozen=find_job_frozen(self._state, job),
-            patch_bits=patch_bits,
-            work_scale=work_scale,
-            mean_staleness=compute_mean_staleness(sealed.entries) if patch_bits else 0.0,
-            has_unknown_variances=self._state.tasks[job.tasks[0]].info.has_unknown_statistics,
-            tensor_orders=list_tensor_orders(self._state.tasks[name].spec for name in job.tasks),
-        )
-
-    def _create_composition(self, job: Job) -> ComposeJob:
-        model_ids = [self._state.tasks[task].versions[-1].model_id for task in job.tasks]
-        models = [get_blob(self._state, model_id) for model_id in model_ids if model_id]
-        trunk = get_blob(self._state, job.trunk_id) if job.trunk_id else None
-        round_id = (job.sealed_round or job.open_round).id
-        patterns = get_optimizer(self._state, job)[0].buffer_tensors
-        return ComposeJob(
-            job.name, round_id, job.members, models, trunk, job.spec.encoding, patterns
-        )

@@ -4,7 +4,7 @@ from itertools import chain
 
 from lomara.core.commands import CompleteRound
 from lomara.core.rounds.sealing import is_update_expected
-from lomara.core.state import ClusterState, Job
+from lomara.core.state import ClusterState, Job, Round
 from lomara.scheduling.fleet import BoxState
 from lomara.scheduling.jobs import JobState
 from lomara.scheduling.scheduler import Scheduler
@@ -32,6 +32,16 @@ class RoundCompletion:
         self._box_indexes = box_indexes
         return commands
 
+    def is_complete(self, scheduler: Scheduler, job: Job, predicted: Round) -> bool:
+        """Return whether target_updates would make the open round due if it were `predicted`."""
+        if job.spec.target_updates != "all":
+            return predicted.box_count >= job.spec.target_count
+        scheduled = scheduler.jobs.get(job.name)
+        if scheduled is None or scheduled.index < 0:
+            return False
+        boxes = scheduler.fleet.indexed_boxes
+        return not any(_is_missing(box, scheduled, predicted) for box in boxes)
+
     def _has_missing_update(self, job: Job) -> bool:
         """A box may have gone offline after its upload, or be retrying after a failure."""
         return any(
@@ -52,12 +62,13 @@ def _can_complete(job: JobState) -> bool:
 def _find_missing_box(scheduler: Scheduler, job: JobState, start_index: int) -> int | None:
     boxes = scheduler.fleet.indexed_boxes
     indexes = chain(range(start_index, len(boxes)), range(min(start_index, len(boxes))))
-    return next((index for index in indexes if _is_missing(boxes[index], job)), None)
+    current = job.job.open_round
+    return next((index for index in indexes if _is_missing(boxes[index], job, current)), None)
 
 
-def _is_missing(box: BoxState, job: JobState) -> bool:
+def _is_missing(box: BoxState, job: JobState, current: Round) -> bool:
     """A box whose last lease of the job failed would otherwise delay every round."""
-    name, current = box.box.name, job.job.open_round
+    name = box.box.name
     return (
         box.is_online
         and name not in current.boxes

@@ -3,7 +3,7 @@
 import contextlib
 import logging
 from collections.abc import Callable, Iterable
-from itertools import islice
+from itertools import chain, islice
 
 from lomara.core.commands import (
     AdvanceTime,
@@ -13,10 +13,12 @@ from lomara.core.commands import (
     ChangeTask,
     ChangeWork,
     Command,
+    CommitRound,
     EndSession,
     ExpireLeases,
     GrantLease,
     PreemptLease,
+    PublishRound,
     ReconcileCopies,
     RemoveBoxes,
     RestoreBackup,
@@ -34,7 +36,7 @@ from lomara.core.context import Context
 from lomara.core.jobs.splits import plan_member_split
 from lomara.core.machine import apply_command
 from lomara.core.observer import ObserverPair
-from lomara.core.state import ClusterState, Job, Lease, Worker
+from lomara.core.state import ClusterState, Job, Lease, Round, Worker
 from lomara.core.updates.norm_sample import MAX_SAMPLE_SIZE
 from lomara.grouping.decision import decide_split, explain_split
 from lomara.leadership.aggregation import AggregationDispatcher
@@ -60,6 +62,7 @@ from lomara.leadership.unreadable_blobs import UnreadableBlobMonitor
 from lomara.protocol.api import ServerResource, ShareStatus
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.link import (
+    AggregateRound,
     CopyLost,
     CopyProgress,
     CopyStored,
@@ -72,6 +75,8 @@ from lomara.protocol.link import (
     OrderFailed,
     ReportFrame,
     RoundAggregated,
+    RoundPrepared,
+    SumHeld,
     SumsCompacted,
     WorkerInfo,
 )
@@ -88,20 +93,21 @@ REVIEW_SECONDS_PER_JOB = 0.0001
 MAX_SCAN_SECONDS = 0.2
 # The reports that change the leader's own, unreplicated state.
 _SOFT_REPORT_TYPES = frozenset(
-    {OrderFailed, RoundAggregated, JobComposed, SumsCompacted}
+    {OrderFailed, RoundAggregated, JobComposed, SumsCompacted, SumHeld, RoundPrepared}
     | {Inventory, CopyLost, CopyStored, CopyProgress}
 )
-_UNLOGGED_REPORT_TYPES = frozenset({Inventory, CopyProgress})
+_UNLOGGED_REPORT_TYPES = frozenset({Inventory, CopyProgress, SumHeld, RoundPrepared})
 # These have no value from a request, so they can always be stored.
 _FREQUENT_COMMAND_TYPES = frozenset(
     {AdvanceTime, ApplyReports, ApplyMessages, SetRemoteCounts}
+    | {CommitRound, PublishRound}
     | {ChangeSlices, ChangeWork, GrantLease}
 )
 # These have several steps and no precondition, so an error in one is not a refusal.
 _UNCONDITIONAL_COMMAND_TYPES = frozenset(
     {AdvanceTime, ApplyReports, StartSession, EndSession, RemoveBoxes, RestoreBackup}
     | {ExpireLeases, PreemptLease, ReconcileCopies, SetSiteRules, StopCancelledLeases}
-    | {SetUnreadableBlobs, ApplyMessages, SetMedians, SetQuotas, SetRemoteCounts}
+    | {SetUnreadableBlobs, ApplyMessages, SetMedians, SetQuotas, SetRemoteCounts, PublishRound}
 )
 
 logger = logging.getLogger(__name__)
@@ -136,7 +142,10 @@ class Controller:
         self._relocator = LeaseRelocator(state, self.credits, self._choose_successor)
         self.sessions = SessionMonitor(state)
         self.health = HealthMonitor(state)
-        self._dispatcher = AggregationDispatcher(state, self._context.orders, self.credits)
+        self._dispatcher = AggregationDispatcher(
+            state, self._context.orders, self.credits, self._is_round_complete
+        )
+        self.preparer = self._dispatcher.preparer
         self._repairer = Repairer(self._context)
         self.inventories = self._repairer.inventories
         self._unreadable_blobs = UnreadableBlobMonitor(state, self.inventories)
@@ -274,6 +283,11 @@ class Controller:
                 self._dispatcher.record_failure(worker_name, report)
             elif isinstance(report, RoundAggregated | JobComposed | SumsCompacted):
                 self._dispatcher.record_result(worker_name, report)
+            elif isinstance(report, SumHeld):
+                with contain_failure("prediction of a round"):
+                    self.preparer.record_sum(worker_name, report)
+            elif isinstance(report, RoundPrepared):
+                self.preparer.record_result(report)
             elif command := self._repairer.record_report(worker.info.node, report):
                 self.apply(command)
                 self._unreadable_blobs.request_scan()
@@ -296,6 +310,7 @@ class Controller:
         node_workers = self._pools.plan(self.health.select_workers(responsive_workers))
         if self._review_timer.try_start_scan():
             self._review_rounds(node_workers)
+        self._publish_prepared_rounds()
         self._repairer.plan(responsive_workers)
         if self._allocator.plan(self._pools.list_workers()):
             self.scheduler.set_lease_limits(self._allocator.lease_limits)
@@ -315,6 +330,26 @@ class Controller:
             self.apply(complete_round)
         with contain_failure("assignment of aggregations"):
             self._dispatcher.plan(node_workers, self.sessions.linked_workers)
+
+    def _is_round_complete(self, job: Job, predicted: Round) -> bool:
+        return self._completion.is_complete(self.scheduler, job, predicted)
+
+    def _publish_prepared_rounds(self) -> None:
+        for worker_name, command in self.preparer.generate_commands():
+            result = command.result
+            try:
+                self.apply(command)
+            except LomaraError as error:
+                logger.info("%s, so they are stored", error.message)
+                continue
+            self._dispatcher.record_result(worker_name, result)
+            # The order that the result answers may still await its commit.
+            orders = self._context.orders[worker_name]
+            orders[:] = [
+                order
+                for order in orders
+                if not (type(order) is AggregateRound and order.inputs.round_id == result.round_id)
+            ]
 
     def _choose_successor(self, job: Job, lease: Lease) -> str | None:
         return self._pools.choose_successor(self.state.boxes[lease.box], lease.upload_bytes)
@@ -394,7 +429,10 @@ class Controller:
         """Whether `take_output` has an order that should not wait for the next heartbeat."""
         context = self._context
         has_grants = bool(self._granted or context.resliced_boxes)
-        return has_grants or any(context.orders.values()) or self.cells.has_messages
+        orders = chain.from_iterable(context.orders.values())
+        return (
+            has_grants or self.cells.has_messages or not all(map(self.preparer.can_defer, orders))
+        )
 
     def take_output(self) -> tuple[list[Command], dict[str, list[Order]]]:
         """Return the commands to commit, and the orders to send only after they commit."""

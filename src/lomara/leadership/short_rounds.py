@@ -4,16 +4,14 @@ Every worker of such a round fetches its model and stores a sum, and the round w
 """
 
 import math
-import os
 from collections.abc import Callable
 
 from lomara.core.state import ClusterState, Job, Worker
-
+from lomara.leadership.routing import MAX_HOME_UPLOAD_BYTES
 from lomara.protocol.placement import SHORT_ROUND_SECONDS, rank_workers
 
 # The fixed cost of a worker's model fetch and sum in each round, in equally costly bytes.
 WORKER_OVERHEAD_BYTES = 4e6
-MAX_CHANNEL_TRANSFER_BYTES = 512 * 1024
 
 
 def has_short_rounds(state: ClusterState, job: Job) -> bool:
@@ -44,7 +42,7 @@ def select_round_workers(
     it, and still has it in memory.
     """
     worker_count = compute_worker_count(lease_count, job.download_bytes, state.copy_count)
-    if worker_count >= len(pool) or job.model_id is None or not has_short_rounds(state, job):
+    if worker_count >= len(pool) or job.model_id is None:
         return []
     holder_nodes = state.get_stored_blob(job.model_id).copies
     names = rank_workers(job.name, pool)
@@ -67,7 +65,7 @@ def choose_round_worker(
     prefer one worker do not overload it.
     """
     size = job.upload_bytes
-    if size <= MAX_CHANNEL_TRANSFER_BYTES and not os.environ.get("SMALL"):
+    if size < MAX_HOME_UPLOAD_BYTES or not has_short_rounds(state, job):
         return None
     last_count = state.tasks[job.tasks[0]].versions[-1].update_count
     lease_count = max(len(job.leases) + 1, last_count)

@@ -2,8 +2,9 @@
 
 Reports reach the state machine exactly once and in order within a session: the worker numbers
 its batches and resends those past `committed_sequence` after it reconnects. Orders are sent only
-after the log batch that caused them commits, and can be lost in a failover. The leader resends
-grants, slices, revocations and rounds' orders; the worker repeats each SumStored without a verdict.
+after the log batch that caused them commits, except for a Hint, and can be lost in a
+failover. The leader resends grants, slices, revocations and rounds' orders; the worker repeats each
+SumStored without a verdict.
 """
 
 from typing import Annotated
@@ -161,6 +162,15 @@ class SumStored(Tagged):
     pooled_norm: float | None = None
 
 
+class SumHeld(Tagged):
+    """The worker has this sum only in memory. It is not logged.
+
+    The worker stores it after a StoreSum or a timeout, unless its SumVerdict comes first.
+    """
+
+    report: SumStored  # Its blob has no nodes.
+
+
 class ReserveMembers(Tagged):
     """A gateway asks whether these updates can form a sum. It repeats this on a new link."""
 
@@ -216,6 +226,13 @@ class RoundAggregated(Tagged, tag="RoundMerged"):
     whole_models: tuple[FileInfo, ...] = ()  # One per member, if they have frozen tensors.
 
 
+class RoundPrepared(Tagged):
+    """The result of a PrepareRound, with every blob on f+1 nodes. It is not logged."""
+
+    order_digest: str
+    result: RoundAggregated
+
+
 class JobComposed(Tagged):
     job: str
     round_id: int
@@ -269,12 +286,14 @@ Report = (
     | BoxLeft
     | BoxSent
     | SumStored
+    | SumHeld
     | ReserveMembers
     | EvaluationHeld
     | EvaluationsPooled
     | UpdateRejected
     | SumsCompacted
     | RoundAggregated
+    | RoundPrepared
     | JobComposed
     | OrderFailed
     | CopyStored
@@ -532,6 +551,20 @@ class AggregateRound(Tagged, tag="MergeRound"):
     frozen: FrozenBlob | None = None
     mean_staleness: float = 0.0  # Of its updates, by weight. Set only with patch_bits.
     work_scale: float = 1.0  # Multiplies the mean delta of every tensor that the optimizer changes.
+    digest: str = ""  # Of the other fields, if the round has a PrepareRound.
+
+
+class PrepareRound(Tagged):
+    """Aggregate `order`, which no commit has decided yet, and report RoundPrepared."""
+
+    order: AggregateRound
+    sources: dict[str, str]  # The worker of each held sum, by blob ID.
+
+
+class StoreSum(Tagged):
+    """No commit will publish this held sum as it is, so store it now."""
+
+    blob_id: str
 
 
 class ComposeJob(Tagged):
@@ -567,6 +600,7 @@ class ListBlobs(Tagged):
     digests: dict[str, str] = field(default_factory=dict)  # Of the node's copies, for the scrub.
 
 
+Hint = PrepareRound | StoreSum  # The orders that need no commit, and are safe from any leader.
 Order = (
     Directory
     | GrantLeases
@@ -584,6 +618,8 @@ Order = (
     | AccumulateSums
     | CompactSums
     | AggregateRound
+    | PrepareRound
+    | StoreSum
     | ComposeJob
     | CopyBlob
     | DeleteBlobs
@@ -626,3 +662,5 @@ class OrderFrame(Record):
     orders: list[Order]
     wall_time: float | None = None  # Unix seconds at which the last batch was proposed.
     interval: float = 0.0  # Real seconds for which the worker collects reports after a frame.
+    # False: it has only a Hint, and does not show that its leader has a quorum.
+    is_committed: bool = True

@@ -59,6 +59,15 @@ _MAX_INLINE_DIGEST_BYTES = 4 << 20  # Hashed in less time than the handover to a
 _STALLED_DISK_PROBLEM = "its disk does not answer"
 
 
+async def describe_blob(data: memoryview, cluster_time: float) -> Blob:
+    """Name `data` as a new blob, which has no copies yet."""
+    if len(data) <= _MAX_INLINE_DIGEST_BYTES:
+        digest = compute_digest(data)
+    else:
+        digest = await asyncio.to_thread(compute_digest, data)
+    return create_blob(cluster_time, digest, len(data))
+
+
 class NodeBlobs:
     """`key` is always the name of the blob's job, which selects the preferred workers."""
 
@@ -162,13 +171,22 @@ class NodeBlobs:
             self._failures.record_failure(error.message)
 
     async def store(
-        self, data: memoryview, cluster_time: float, key: str, *, is_urgent: bool = False
+        self,
+        data: memoryview,
+        cluster_time: float,
+        key: str,
+        *,
+        is_urgent: bool = False,
+        blob: Blob | None = None,
     ) -> Blob:
-        """Fsync `data`, which must never change again, on f+1 nodes; or raise "unavailable"."""
+        """Fsync `data`, which must never change again, on f+1 nodes; or raise "unavailable".
+
+        `blob` is the result of describe_blob, if the caller has already named the data.
+        """
         max_seconds, start_time = get_transfer_timeout(len(data)), time.monotonic()
         try:
             with self.hold_horizon(cluster_time), self._slowness.track_operation(max_seconds):
-                blob = await self._store_copies(data, cluster_time, key, is_urgent)
+                blob = await self._store_copies(data, cluster_time, key, is_urgent, blob)
         except LomaraError as error:
             self._record_store_failure(error)
             raise
@@ -179,13 +197,14 @@ class NodeBlobs:
         return blob
 
     async def _store_copies(
-        self, data: memoryview, cluster_time: float, key: str, is_urgent: bool = False
+        self,
+        data: memoryview,
+        cluster_time: float,
+        key: str,
+        is_urgent: bool = False,
+        blob: Blob | None = None,
     ) -> Blob:
-        if len(data) <= _MAX_INLINE_DIGEST_BYTES:
-            digest = compute_digest(data)
-        else:
-            digest = await asyncio.to_thread(compute_digest, data)
-        blob = create_blob(cluster_time, digest, len(data))
+        blob = blob or await describe_blob(data, cluster_time)
         directory = self._get_directory()
         workers, fallback_workers = self._select_workers()
         return await self.peers.store(
@@ -245,6 +264,14 @@ class NodeBlobs:
         data = self.memory_cache.get(blob.id)
         if data is None:
             data = await self._reads.run(blob.id, partial(self._read_any_copy, blob))
+            self.memory_cache.add(blob.id, data)
+        return data
+
+    async def load_held_blob(self, blob: Blob, holder: WorkerInfo) -> memoryview:
+        """Load a blob that has no copy yet, from the memory of the worker that made it."""
+        if (data := self.memory_cache.get(blob.id)) is None:
+            data = self._buffers.allocate(blob.size)
+            await self.peers.fetch(blob, data, [holder], blob.id, asks_own_node=True)
             self.memory_cache.add(blob.id, data)
         return data
 

@@ -7,7 +7,7 @@ import msgspec
 from aiohttp import web
 
 from lomara.coordinator.links.sender import FrameSender
-from lomara.protocol.link import LINK_HEARTBEAT_SECONDS, Order, OrderFrame
+from lomara.protocol.link import LINK_HEARTBEAT_SECONDS, Hint, Order, OrderFrame
 
 _encoder = msgspec.msgpack.Encoder()
 
@@ -38,6 +38,12 @@ class WorkerLink(FrameSender):
             )
             self.send_frame(_encoder.encode(frame))
             self._orders = []
+
+    def send_hint(self, hint: Hint) -> None:
+        """Send it without a commit, unless the worker still awaits the frame with its session."""
+        if self._last_send_time > -math.inf:
+            frame = OrderFrame(self.session, 0.0, 0, [hint], is_committed=False)
+            self.send_frame(_encoder.encode(frame))
 
     def add_orders(self, orders: list[Order]) -> None:
         self._orders += orders

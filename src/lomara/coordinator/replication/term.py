@@ -118,7 +118,9 @@ class Term:
             raise LomaraError("no_quorum", f"no quorum: {self._config.name} no longer leads")
         try:
             self._advance_time()
-            return function(self._controller)
+            result = function(self._controller)
+            self._send_hints()
+            return result
         except LomaraError:
             raise
         except Exception as error:
@@ -235,6 +237,12 @@ class Term:
                 controller.apply(command)
         self._write_priority.update(now, controller.has_more_decisions)
         self._run_step(controller.plan)
+        self._send_hints()
+
+    def _send_hints(self) -> None:
+        for worker_name, hint in self._controller.preparer.take_hints():
+            if link := self.links.get(worker_name):
+                link.send_hint(hint)
 
     def _get_pause_seconds(self) -> float:
         return PLAN_STEP_SECONDS if self._write_priority.is_active else PLAN_PAUSE_SECONDS
@@ -299,6 +307,7 @@ class Term:
         workers = state.workers.values()
         frame_interval = get_frame_interval(len(workers), sum(len(x.boxes) for x in workers))
         self._batch_interval = min(frame_interval, BATCH_INTERVAL_SECONDS)
+        controller.preparer.is_enabled = not frame_interval  # Each hint is a further frame.
         self._urgent_wakeup.clear()
         wall_time = time.time()
 

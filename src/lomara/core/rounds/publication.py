@@ -20,13 +20,17 @@ from lomara.protocol.values import Blob, FileInfo
 MAX_SUMMARY_COUNT = 200
 
 
+def list_result_blobs(report: RoundAggregated) -> list[Blob]:
+    blobs = [report.model, report.manifest, *report.member_models, *report.other_manifests]
+    return blobs + [blob for blob in (report.optimizer_state, report.patch) if blob]
+
+
 def publish_round(context: Context, report: RoundAggregated) -> None:
     """Publish the first valid result for the sealed round, and discard any other."""
     state = context.state
     job = state.jobs.get(report.job)
     sealed = job.sealed_round if job else None
-    blobs = [report.model, report.manifest, *report.member_models, *report.other_manifests]
-    blobs += filter(None, (report.optimizer_state, report.patch))
+    blobs = list_result_blobs(report)
     if (
         job is None
         or sealed is None

@@ -48,6 +48,16 @@ def is_abort_due(state: ClusterState, job: Job) -> bool:
     return bool(seconds and state.time >= job.open_round.open_time + seconds)
 
 
+def has_minimum(state: ClusterState, job: Job) -> bool:
+    """Whether the open round meets every minimum of the job, its members and their sites."""
+    current = job.open_round
+    return (
+        current.box_count >= max(job.spec.min_updates, current.min_box_count)
+        and not job.missing_site_count
+        and not find_member_below_minimum(state, job)
+    )
+
+
 def advance_round(context: Context, job: Job) -> None:
     """Seal the open round if it is due, or abort it after abort_seconds under min_updates.
 
@@ -64,13 +74,7 @@ def advance_round(context: Context, job: Job) -> None:
     if state.has_cells:
         may_decide = state.is_root and current.remote is not None
         release_family(context, job)
-    box_count = current.box_count
-    if (
-        box_count < spec.min_updates
-        or box_count < current.min_box_count
-        or job.missing_site_count
-        or find_member_below_minimum(state, job)
-    ):
+    if not has_minimum(state, job):
         if may_decide and is_abort_due(state, job) and not is_minimum_uploaded(state, job):
             _abort_round(context, job)
         return

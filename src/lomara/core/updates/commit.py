@@ -29,7 +29,11 @@ from lomara.core.updates.metrics import (
     is_non_finite,
     select_declared_scalars,
 )
-from lomara.core.updates.min_boxes import enforce_min_boxes, refuse_unreachable_sum
+from lomara.core.updates.min_boxes import (
+    enforce_min_boxes,
+    find_raised_minimum,
+    refuse_unreachable_sum,
+)
 from lomara.protocol.box import Rejection
 from lomara.protocol.gateways import is_gateway_worker
 from lomara.protocol.identifiers import UNASSIGNED_TASK_ID
@@ -61,7 +65,7 @@ def commit_sum(context: Context, report: SumStored) -> SumVerdict:
             continue
         enforce_min_boxes(context, lease)
         if lease is not None and lease.decision == "open":
-            if lease.train and update.sample_count > 0 and update.weight > 0:
+            if _has_samples(lease, update):
                 open_leases[lease.id] = lease
                 continue
             count_error(state, lease, "invalid", "the update is empty, or its lease only evaluates")
@@ -89,11 +93,7 @@ def commit_sum(context: Context, report: SumStored) -> SumVerdict:
         discard_blobs(context, [report.blob])
         return verdict
 
-    for job in jobs:
-        _add_sum(state, job, report, leases)
-        record_accepted_norms(context, job, report, leases)
-    for lease in leases:
-        decide_lease(context, lease, None)
+    accept_sum(context, jobs, report, leases)
     for job in jobs:
         advance_round(context, job)
     verdict.acknowledged = list(open_leases)
@@ -114,16 +114,46 @@ def _has_origin(lease: Lease, origin: SumOrigin | None) -> bool:
     )
 
 
-def _add_sum(state: ClusterState, job: Job, report: SumStored, leases: list[Lease]) -> None:
-    """A seal rejects the leases that it makes stale, so every open lease is fresh enough."""
+def is_acceptable(
+    state: ClusterState, lease: Lease, update: Update, origin: SumOrigin | None
+) -> bool:
+    """Return whether commit_sum has no reason to refuse or to review the update."""
+    return (
+        lease.decision == "open"
+        and _has_origin(lease, origin)
+        and _has_samples(lease, update)
+        and all(update.get_member_weight(task) for task in lease.tasks)
+        and find_raised_minimum(state, lease) is None
+    )
+
+
+def _has_samples(lease: Lease, update: Update) -> bool:
+    return lease.train and update.sample_count > 0 and update.weight > 0
+
+
+def accept_sum(context: Context, jobs: list[Job], report: SumStored, leases: list[Lease]) -> None:
+    """Acknowledge the updates, and add their sum to the open round of each job."""
+    state = context.state
+    for job in jobs:
+        add_blob(state, report.blob)
+        append_sum(state, job, report, leases)
+        _record_updates(state, job, report, leases)
+        record_accepted_norms(context, job, report, leases)
+    for lease in leases:
+        decide_lease(context, lease, None)
+
+
+def append_sum(state: ClusterState, job: Job, report: SumStored, leases: list[Lease]) -> None:
+    """Add what decides the open round's minimum and its version. Only that round changes.
+
+    A seal rejects the leases that it makes stale, so every open lease is fresh enough.
+    """
     current = job.open_round
     base_version = get_base_version(leases[0])
     staleness = get_open_version(state, job) - 1 - base_version
     scale = compute_discount(staleness)
     index = current.sums[-1].end_index if current.sums else 0
-    item = Sum(
-        add_blob(state, report.blob), index, index + 1, scale, _get_source_members(job, leases[0])
-    )
+    item = Sum(report.blob.id, index, index + 1, scale, _get_source_members(job, leases[0]))
     item.update_count, item.weight = len(leases), sum(update.weight for update in report.updates)
     current.sums.append(item)
     current.total_weight += item.weight
@@ -131,10 +161,9 @@ def _add_sum(state: ClusterState, job: Job, report: SumStored, leases: list[Leas
     for update, box_name in zip(report.updates, box_names, strict=True):
         record_empty_members(job, box_name, update)
     current.boxes.update(box_names)
-    if base_version == get_latest_version(state, job):
-        job.contributors.update(box_names)
+    if job.spec.min_sites > 1:
+        current.sites.update(state.boxes[name].site for name in box_names)
     first_task = state.tasks[job.tasks[0]]
-    has_affinity = job.measure_affinity and leases[0].tasks == job.tasks
     max_fraction = get_max_reported_fraction(job, leases)
     for update, lease, box_name in zip(report.updates, leases, box_names, strict=True):
         if rules := state.boxes[box_name].capacity.privacy:
@@ -149,11 +178,17 @@ def _add_sum(state: ClusterState, job: Job, report: SumStored, leases: list[Leas
         if update.members:
             entry.members, entry.undiscounted_weight = update.members, update.weight
         current.entries.append(entry)
-        if has_affinity:
+
+
+def _record_updates(state: ClusterState, job: Job, report: SumStored, leases: list[Lease]) -> None:
+    """Record the contributors, their usage and their metrics."""
+    current, box_names = job.open_round, [lease.box for lease in leases]
+    if get_base_version(leases[0]) == get_latest_version(state, job):
+        job.contributors.update(box_names)
+    if job.measure_affinity and leases[0].tasks == job.tasks:
+        for update in report.updates:
             _add_affinity(current, update, len(job.tasks))
     sites = [state.boxes[name].site for name in box_names]
-    if job.spec.min_sites > 1:
-        current.sites.update(sites)
     omitted_sites = _find_sites_without_mean(state, box_names)
     earlier_tenants: set[str] = set()
     for name in job.tasks:

@@ -18,7 +18,7 @@ from lomara.core.tasks.records import get_lease_record
 from lomara.protocol.eligibility import is_job_offered
 
 
-def _find_raised_minimum(state: ClusterState, lease: Lease) -> int | None:
+def find_raised_minimum(state: ClusterState, lease: Lease) -> int | None:
     """Return the box's min_boxes if that exceeds both its grant's minimum and a round's."""
     rules = state.boxes[lease.box].capacity.privacy
     if rules is None:
@@ -43,7 +43,7 @@ def enforce_min_boxes(context: Context, lease: Lease | None) -> None:
     state = context.state
     if lease is None or lease.decision != "open" or _has_left_site(state, lease):
         return
-    if _find_raised_minimum(state, lease):
+    if find_raised_minimum(state, lease):
         revoke_lease(context, lease)
 
 
@@ -55,7 +55,7 @@ def refuse_unreachable_sum(context: Context, leases: Sequence[Lease]) -> bool:
     state = context.state
     if not _has_left_site(state, leases[0]):
         return False
-    minimum = max(_find_raised_minimum(state, lease) or 0 for lease in leases)
+    minimum = max(find_raised_minimum(state, lease) or 0 for lease in leases)
     jobs, box_names = get_lease_jobs(state, leases[0]), {lease.box for lease in leases}
     if not minimum or all(_count_reachable_boxes(state, job, box_names) >= minimum for job in jobs):
         return False

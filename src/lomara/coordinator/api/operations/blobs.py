@@ -21,9 +21,9 @@ from lomara.core.state import LOST_DIGEST
 from lomara.core.tasks.frozen import get_frozen_blob_id
 from lomara.core.tasks.retention import get_retained_version
 from lomara.core.tasks.spec_limits import check_submission_limits
-from lomara.leadership.aggregation import MANIFEST_FORMAT_VERSION
 from lomara.leadership.encoding_advice import advise_encoding
 from lomara.leadership.feasibility import Obstacle, check_feasibility, find_merged_obstacle
+from lomara.leadership.round_orders import MANIFEST_FORMAT_VERSION
 from lomara.leadership.share_estimation import forecast_outlook
 from lomara.protocol import api
 from lomara.protocol.errors import LomaraError
