@@ -16,7 +16,7 @@ from pathlib import Path
 import numpy as np
 from real_box import SITE, run_box
 
-from lomara.client import TaskSpec
+from lomara.client import Client, TaskSpec
 
 TENSOR_COUNT = 20
 TRAINER = """
@@ -57,7 +57,10 @@ def measure_tasks(options: argparse.Namespace, code: str, directory: Path) -> st
             time.sleep(0.1)
         if code == "bundle":
             keys["bundle"] = client.bundles.push_bundle(directory, tenant="a").digest
-            client.get_site(SITE).approve_bundle(keys["bundle"])
+            profile_directory = log_path.with_name("administrator")
+            client.admin.create_user("administrator", "site_admin", profile_directory, SITE)
+            with Client(profile_directory) as administrator:
+                administrator.get_site().approve_bundle(keys["bundle"])
         else:
             keys["trainer"] = "constant"
         start_time = time.monotonic()
