@@ -25,7 +25,7 @@ from lomara.protocol.errors import LomaraError
 from lomara.protocol.link import Update
 from lomara.protocol.quantization import create_quantization
 from lomara.protocol.tensors import compute_digest, parse_layout, serialize_tensors, view_tensors
-from lomara.protocol.tensors.clipping import clip_stream
+from lomara.protocol.tensors.clipping import iterate_clipped_parts
 from lomara.protocol.tensors.levels import CHUNK_SIZE
 from lomara.protocol.tensors.quantized import MAGIC, STREAM_HEADER, list_exact_tensors
 from lomara.protocol.tensors.quantizer import (
@@ -136,7 +136,7 @@ def test_exact_chunk_is_checked(values, message):
 def test_clipped_update_decodes_within_clip_norm(scale, clip_norm):
     stream, private = create_stream(1, scale), create_quantization(SIZE, 0.25, is_clipped=True)
 
-    clipped = clip_stream(stream, LAYOUT, clip_norm)
+    clipped = b"".join(iterate_clipped_parts(stream, LAYOUT, clip_norm))
 
     expected_norm = min(compute_decoded_norm(stream), clip_norm)
     assert compute_decoded_norm(clipped) <= clip_norm

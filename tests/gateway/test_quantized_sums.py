@@ -9,7 +9,7 @@ from support.quantized import decode_stream
 from support.waiting import wait_until
 
 from lomara.protocol.tensors import view_tensors
-from lomara.protocol.tensors.clipping import clip_stream
+from lomara.protocol.tensors.clipping import iterate_clipped_parts
 from lomara.protocol.tensors.layout import parse_layout
 from lomara.protocol.tensors.quantized import MAGIC, STREAM_HEADER, read_declared_norm
 from lomara.protocol.tensors.quantizer import create_update_quantizer
@@ -125,7 +125,7 @@ async def test_private_updates_are_not_rounded_again(
     boxes = await start_boxes(create_box, site)
     layout = parse_layout(boxes[0].model)
     streams = [
-        clip_stream(encode_delta(box, create_delta(seed), 1), layout, 100.0)
+        b"".join(iterate_clipped_parts(encode_delta(box, create_delta(seed), 1), layout, 100.0))
         for seed, box in enumerate(boxes)
     ]
 

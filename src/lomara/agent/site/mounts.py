@@ -48,6 +48,7 @@ class _Planner:
         self._mask_root = mask_root
         self._accesses: dict[Path, Access] = {}
         self._steps: dict[Path, str | None] = {}  # See _trace_path.
+        self._traced_paths: set[Path] = set()
         self._options: list[str] = []
         self._file_ids: list[tuple[int, int]] = []
         self._rebuilt_directories: list[Path] = []
@@ -60,7 +61,7 @@ class _Planner:
                 self._accesses[_resolve_parent(path)] = access
         elif os.path.exists(path):
             self._accesses[Path(os.path.realpath(path))] = access
-            self._steps.update(_trace_path(path))
+            self._steps.update(_trace_path(path, self._traced_paths))
 
     def create_file_system(self) -> FileSystem:
         accesses = self._accesses
@@ -145,14 +146,17 @@ def _resolve_parent(path: Path) -> Path:
     return Path(os.path.realpath(path.parent), path.name)
 
 
-def _trace_path(path: Path) -> Iterator[tuple[Path, str | None]]:
+def _trace_path(path: Path, traced_paths: set[Path]) -> Iterator[tuple[Path, str | None]]:
     """Yield what an existing path needs to resolve as it does on the host.
 
     That is each symbolic link with its target, and with None each directory that `..` leaves.
+    Those of traced_paths, which gains `path` and its parents, are omitted.
     """
-    for location in map(_resolve_parent, (path, *path.parents)):
+    new_paths = [item for item in (path, *path.parents) if item not in traced_paths]
+    traced_paths.update(new_paths)
+    for location in map(_resolve_parent, new_paths):
         if location.name == "..":
             yield location.parent, None
         elif location.is_symlink():
             yield location, (target := os.readlink(location))
-            yield from _trace_path(location.parent / target)
+            yield from _trace_path(location.parent / target, traced_paths)

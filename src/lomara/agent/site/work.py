@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import mmap
 import tempfile
 import time
 from collections.abc import Awaitable, Callable
@@ -39,7 +40,7 @@ from lomara.protocol.tensors import (
     parse_layout,
     serialize_tensors,
 )
-from lomara.protocol.tensors.clipping import clip_stream, clip_update
+from lomara.protocol.tensors.clipping import clip_update, iterate_clipped_parts
 from lomara.protocol.tensors.quantized import read_chunks
 from lomara.protocol.uplink import MIN_UPDATE_FRACTIONS
 from lomara.protocol.values import BYTES_PER_MEGABIT, SLOW_IMPORT_ERROR
@@ -310,7 +311,10 @@ class TrainerWork:
         layout = parse_layout(map_file(self._model_path))
         residual_path = path.with_name(RESIDUAL_FILE_NAME)
         if self._grant.quantization:
-            content = memoryview(clip_stream(content, layout, clip_norm))
+            with tempfile.TemporaryFile(dir=path.parent.parent) as file:
+                file.writelines(iterate_clipped_parts(content, layout, clip_norm))
+                file.flush()
+                content = memoryview(mmap.mmap(file.fileno(), 0))
         elif clip_update(content, layout, clip_norm) and residual_path.exists():
             # The rounding error of the unclipped delta can exceed clip_norm by any factor.
             write_file_atomically(residual_path, serialize_tensors({}))

@@ -1,13 +1,14 @@
 """Bounding the L2 norm of an encoded update, for differential privacy."""
 
 import math
+from collections.abc import Iterator
 
 import numpy as np
 
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.tensors.dtypes import DTYPE_NAMES, Array, is_integer
 from lomara.protocol.tensors.layout import Buffer, Layout, parse_layout, view_components
-from lomara.protocol.tensors.norms import sum_squares
+from lomara.protocol.tensors.norms import BLOCK_SIZE, sum_squares
 from lomara.protocol.tensors.quantized import (
     CHUNK_HEADER,
     MAGIC,
@@ -38,9 +39,10 @@ def clip_update(update: Buffer, model_layout: Layout, clip_norm: float) -> bool:
             values[:] = 0
         elif name not in quantized:
             scaled.append(values)
-        elif values.size:
-            starts = np.arange(0, values.size, QUANTIZATION_GROUP_SIZE)
-            groups.append(np.add.reduceat(values.astype(np.int32) ** 2, starts))
+        else:
+            for block in _iterate_blocks(values):  # BLOCK_SIZE is a multiple of the group size.
+                starts = np.arange(0, block.size, QUANTIZATION_GROUP_SIZE)
+                groups.append(np.add.reduceat(block.astype(np.int32) ** 2, starts))
     level_norms = np.sqrt(np.concatenate(groups)) if groups else np.zeros(0)
     scales = view_components(update, entries[SCALES_TENSOR]) if is_quantized else np.zeros(0)
 
@@ -55,12 +57,15 @@ def clip_update(update: Buffer, model_layout: Layout, clip_norm: float) -> bool:
         is_scaled = True
         factor = np.float64(max_norm / norm * (1 - margin))
         for values in (*scaled, scales):
-            values[:] = values * factor
+            for block in _iterate_blocks(values):
+                block[:] = block * factor
         margin = min(8 * margin, 1.0)  # Rounding to a narrow dtype may have undone the scaling.
 
 
-def clip_stream(stream: Buffer, model_layout: Layout, clip_norm: float) -> bytes:
-    """Return a `quantized` update that decodes to at most clip_norm, with zero integer deltas.
+def iterate_clipped_parts(
+    stream: Buffer, model_layout: Layout, clip_norm: float
+) -> Iterator[bytes]:
+    """Yield a `quantized` update that decodes to at most clip_norm, with zero integer deltas.
 
     It declares the norm that it decodes to, in place of the trainer's own number.
     """
@@ -72,7 +77,7 @@ def clip_stream(stream: Buffer, model_layout: Layout, clip_norm: float) -> bytes
         raise LomaraError("invalid", "the update has NaN or infinity")
     max_norm = clip_norm * (1 - 2 * _NORM_MARGIN)
     factor = max_norm / norm if norm > max_norm else 1.0
-    parts = [STREAM_HEADER.pack(MAGIC, factor * norm * (1 + _NORM_MARGIN))]
+    yield STREAM_HEADER.pack(MAGIC, factor * norm * (1 + _NORM_MARGIN))
     ends = [*offsets[1:], len(stream)]
     for chunk, end in zip(read_chunks(stream, model_layout), ends, strict=True):
         if chunk.exact is None:
@@ -81,13 +86,16 @@ def clip_stream(stream: Buffer, model_layout: Layout, clip_norm: float) -> bytes
             ROUNDED_HEADER.pack_into(
                 part, CHUNK_HEADER.size, chunk.stride, chunk.first_index, scale
             )
-            parts.append(bytes(part))
+            yield bytes(part)
         elif chunk.segment.is_integer:
-            parts.append(encode_exact_chunk(np.zeros(chunk.length), "I8"))
+            yield encode_exact_chunk(np.zeros(chunk.length), "I8")
         else:
             values = _scale_toward_zero(chunk.exact, factor)
-            parts.append(encode_exact_chunk(values, DTYPE_NAMES[values.dtype.name]))
-    return b"".join(parts)
+            yield encode_exact_chunk(values, DTYPE_NAMES[values.dtype.name])
+
+
+def _iterate_blocks(values: Array) -> Iterator[Array]:
+    return (values[start : start + BLOCK_SIZE] for start in range(0, values.size, BLOCK_SIZE))
 
 
 def _scale_toward_zero(values: Array, factor: float) -> Array:
