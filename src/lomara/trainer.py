@@ -8,7 +8,7 @@ A trainer is a function `train`, or a class or module with `train` and optional 
 """
 
 import copy
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 from types import MappingProxyType
@@ -63,6 +63,11 @@ class _UnorderedModel(UnorderedTensors, Model):
         return copy.copy(self)
 
 
+def count_steps(usual_count: int, work_fraction: float) -> int:
+    """Return work_fraction of usual_count, and at least one step unless usual_count is 0."""
+    return max(round(usual_count * work_fraction), 1) if usual_count > 0 else 0
+
+
 @dataclass(frozen=True, kw_only=True)
 class TaskContext:
     task: str
@@ -79,12 +84,22 @@ class TaskContext:
     # The GPUs that this lease alone sees, as listed in CUDA_VISIBLE_DEVICES. The first is cuda:0.
     devices: tuple[str, ...] = ()
 
+    def iterate_steps(self, usual_count: int) -> Iterator[int]:
+        """Yield 0, 1, 2, ... for as long as the lease is to train. It replaces range(usual_count).
+
+        Within the task's bounds the scheduler can end the loop sooner or later, also while it runs.
+        """
+        return iter(range(count_steps(usual_count, self.work_fraction)))
+
 
 @dataclass
 class TrainResult:
     model: Tensors  # The trained values of exactly the base version's tensors.
     sample_count: int
     scalars: Scalars = field(default_factory=dict)
+    # The steps taken, over the usual ones. None: as iterate_steps counted, or else
+    # context.work_fraction if the trainer read that, or else the usual work.
+    work_fraction: SupportsFloat | None = None
 
 
 @dataclass
@@ -101,3 +116,4 @@ class MergedResult:
     affinity: Sequence[Sequence[SupportsFloat]] | None = None  # [recipient][source]
     # By task, for those that were not trained on sample_count samples.
     member_sample_counts: Mapping[str, int] = field(default_factory=dict)
+    work_fraction: SupportsFloat | None = None  # As in a TrainResult.

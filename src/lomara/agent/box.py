@@ -35,6 +35,7 @@ from lomara.protocol.box import (
     Resolve,
     Revoke,
     SetSlices,
+    SetWork,
     Slices,
     Welcome,
 )
@@ -297,6 +298,9 @@ class Box:
                 self._context.inline_bodies.deliver_body(message.lease, message.content)
             elif isinstance(message, SetSlices):
                 self._set_slices(message.slices)
+            elif isinstance(message, SetWork):
+                if elastic_lease := self._leases.get(message.lease):
+                    elastic_lease.set_work(message.work_fraction)
             elif isinstance(message, Revoke):
                 self._handle_revocation(message.lease)
             elif isinstance(message, Receipt | Rejection):
@@ -440,6 +444,7 @@ class Box:
             # A private task's trainer could choose the size from the data.
             if lease.grant.quantization and not lease.grant.privacy:
                 release.upload_bytes = lease.update_size
+            release.work_fraction, release.is_work_fixed = lease.done_fraction, lease.is_work_fixed
             self._retain_release(release)
             self._send_message(release)
         self._start_successor(lease_id, lease.outcome == "uploaded")

@@ -9,6 +9,7 @@ from dataclasses import dataclass, field
 from functools import partial
 
 from lomara.agent.download import ModelDownload
+from lomara.agent.elastic import UpdateSizes, compute_stop_time
 from lomara.agent.inline import InlineBodies
 from lomara.agent.outages import OutageTimer
 from lomara.agent.pacing import DeadlineUnreachableError, Link, Pacer
@@ -22,6 +23,7 @@ from lomara.agent.work import (
     Update,
     Work,
     WorkError,
+    WorkLimit,
 )
 from lomara.protocol.box import (
     MEMBER_ERROR_PREFIX,
@@ -68,6 +70,7 @@ class LeaseContext:
     requires_gateway: bool = False  # No transfer goes to the cluster's own nodes.
     # An update goes to one gateway once, because two sums with it could reveal it.
     has_min_sum_size: bool = False
+    update_sizes: UpdateSizes = field(default_factory=UpdateSizes)  # Of elastic leases.
 
 
 def add_non_finite_markers(names: Collection[str]) -> list[str]:
@@ -115,6 +118,9 @@ class Lease:
         self.is_stopping = False
         self.is_body_sent = False
         self.update_size: int | None = None
+        self.done_fraction: float | None = None  # The work that its update reports.
+        self.is_work_fixed = False
+        self._target_fraction = grant.work_fraction
         self._is_abandoned = False
         self._resend_timeout: asyncio.Timeout | None = None  # Not None during a resend.
         self._max_uplink_mbps = max_uplink_mbps
@@ -164,8 +170,21 @@ class Lease:
             self._upload_pacer.is_recovering &= not is_suspended
         if self._download_pacer is not None:
             self._download_pacer.slice_mbps = self._get_downlink_mbps()
+        self._update_work_limit()
         if self.work is not None and is_suspended != was_suspended:
             self.work.set_suspended(is_suspended)
+
+    def set_work(self, work_fraction: float) -> None:
+        self._target_fraction = work_fraction
+        self._update_work_limit()
+
+    def _update_work_limit(self) -> None:
+        grant, context = self.grant, self._context
+        if grant.work_bounds is None or self.work is None or self._is_work_done:
+            return
+        size = context.update_sizes.estimate_size(grant)
+        stop_time = compute_stop_time(self._deadline, size, self.uplink_mbps, context.clock)
+        self.work.set_limit(WorkLimit(self._target_fraction, stop_time))
 
     def move(self, bulk_address: str) -> None:
         """Leave the lease's worker, which the leader has found to have failed.
@@ -195,6 +214,7 @@ class Lease:
         if not self.task.done():
             self._timer.cancel()
             self._timer = self._schedule_expiry()
+            self._update_work_limit()
         self.report_extension()
 
     def drop_update(self) -> None:
@@ -293,6 +313,7 @@ class Lease:
     async def _run_phases(self) -> Outcome:
         if self.work is None:
             self.work = self._context.host.create_work(self.grant)
+            self._update_work_limit()
             if not self.uplink_mbps:
                 self.work.set_suspended(True)
             await self._download_model(self.work)
@@ -439,6 +460,10 @@ class Lease:
             grant.ticket, size, update.digest, update.sample_count, update.scalars, update.affinity
         )
         request.member_sample_counts = update.member_sample_counts
+        if grant.work_bounds:
+            request.work_fraction = update.work_fraction or 1.0
+            self.done_fraction, self.is_work_fixed = update.work_fraction, update.is_work_fixed
+            context.update_sizes.record_size(grant, size)
         context.host.record_upload_start(grant, update)
         self._upload_pacer = pacer = Pacer(
             context.uplink,

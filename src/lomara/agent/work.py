@@ -2,7 +2,7 @@
 
 from collections.abc import Awaitable, Callable, Collection, Sequence
 from dataclasses import dataclass, field
-from typing import Literal, Protocol
+from typing import Literal, NamedTuple, Protocol
 
 from lomara.protocol.box import Grant, LeaseOutcome, Receipt, Rejection, Slices
 from lomara.protocol.clock import REAL_TIME_CLOCK
@@ -20,6 +20,13 @@ class WorkError(Exception):
     def __init__(self, error_type: str) -> None:
         super().__init__(error_type)
         self.error_type = error_type
+
+
+class WorkLimit(NamedTuple):
+    """An elastic lease trains until it reaches either, but does at least its minimum of work."""
+
+    work_fraction: float
+    stop_time: float  # A time.monotonic() value, by which the update must be ready.
 
 
 class UploadRecord(Protocol):
@@ -40,6 +47,8 @@ class Update:
     affinity: list[list[float]] | None = None
     member_sample_counts: dict[str, int] | None = None
     record: UploadRecord | None = None  # None: the update ends with its process.
+    work_fraction: float | None = None  # The work that an elastic lease reports.
+    is_work_fixed: bool = False  # Its trainer cannot change the amount once it has started.
 
     @property
     def size(self) -> int:
@@ -73,6 +82,9 @@ class Work(Protocol):
 
     def set_suspended(self, is_suspended: bool) -> None:
         """Stop or continue the computation, in any phase. It may be cancelled while stopped."""
+
+    def set_limit(self, limit: WorkLimit) -> None:
+        """Called only for an elastic lease: before compute_result, and at each change."""
 
     def close(self, is_acknowledged: bool) -> None:
         """Free the lease's data. Called once, after the update's answer if there is one."""

@@ -162,6 +162,7 @@ class SiteHost(BoxHost):
             digest=update.digest,
             sample_count=update.sample_count,
             member_sample_counts=update.member_sample_counts,
+            work_fraction=update.work_fraction,
             scalars=update.scalars,
             affinity=update.affinity,
         )

@@ -16,6 +16,7 @@ from lomara.agent.site.devices import DEVICES_VARIABLE, list_inherited_devices
 from lomara.protocol.box import (
     CLIPPING_FEATURE,
     CONFIG_LISTS_FEATURE,
+    ELASTIC_FEATURE,
     EXTENSION_FEATURE,
     FROZEN_TENSORS_FEATURE,
     QUANTIZED_FEATURE,
@@ -218,6 +219,7 @@ class Policy(_Table):
                 FROZEN_TENSORS_FEATURE,
                 QUEUED_GRANTS_FEATURE,
                 EXTENSION_FEATURE,
+                ELASTIC_FEATURE,
             ),
             privacy=self.privacy,
             bundles=self.bundles.list_keys() if self.bundles else (),

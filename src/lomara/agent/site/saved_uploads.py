@@ -9,7 +9,14 @@ import msgspec
 from lomara.agent.site.policy import Policy
 from lomara.agent.site.storage import LeaseFiles
 from lomara.agent.training.messages import UPDATE_FILE_NAME
-from lomara.agent.work import RestoredUpload, ScalarsByTask, Update, WorkError, WorkResult
+from lomara.agent.work import (
+    RestoredUpload,
+    ScalarsByTask,
+    Update,
+    WorkError,
+    WorkLimit,
+    WorkResult,
+)
 from lomara.protocol.box import Grant
 from lomara.protocol.tensors import compute_digest
 from lomara.runtime.files import map_file
@@ -31,6 +38,8 @@ class _SavedUpload(msgspec.Struct):
     affinity: list[list[float]] | None
     member_sample_counts: dict[str, int] | None
     member_error_type: str | None
+    work_fraction: float | None = None
+    is_work_fixed: bool = False
 
 
 class _UploadFiles:
@@ -71,6 +80,9 @@ class _RestoredWork:
     def set_suspended(self, is_suspended: bool) -> None:
         pass
 
+    def set_limit(self, limit: WorkLimit) -> None:
+        pass
+
     def close(self, is_acknowledged: bool) -> None:
         self._files.close(is_acknowledged)
 
@@ -96,6 +108,8 @@ def save_upload(
         update.affinity,
         update.member_sample_counts,
         result.member_error_type,
+        update.work_fraction,
+        update.is_work_fixed,
     )
     files.mark_upload_start(saved)
     update.record = _UploadFiles(files, saved)
@@ -114,6 +128,7 @@ def load_upload(files: LeaseFiles, get_policy: Callable[[], Policy]) -> Restored
         return None
     update = Update([content], saved.digest, saved.sample_count, saved.scalars, saved.affinity)
     update.member_sample_counts = saved.member_sample_counts
+    update.work_fraction, update.is_work_fixed = saved.work_fraction, saved.is_work_fixed
     update.record = _UploadFiles(files, saved)
     return RestoredUpload(
         saved.grant,

@@ -20,6 +20,7 @@ from lomara.agent.site.saved_uploads import save_upload
 from lomara.agent.site.storage import StateDirectory
 from lomara.agent.site.timing import LeaseTimer
 from lomara.agent.site.versions import VersionFiles
+from lomara.agent.training.local_work import LimitWriter
 from lomara.agent.training.messages import (
     MODEL_FILE_NAME,
     RESIDUAL_FILE_NAME,
@@ -29,7 +30,14 @@ from lomara.agent.training.messages import (
     WorkReply,
     WorkRequest,
 )
-from lomara.agent.work import HeldOutMetrics, ScalarsByTask, Update, WorkError, WorkResult
+from lomara.agent.work import (
+    HeldOutMetrics,
+    ScalarsByTask,
+    Update,
+    WorkError,
+    WorkLimit,
+    WorkResult,
+)
 from lomara.protocol.box import Grant
 from lomara.protocol.clock import ClusterClock
 from lomara.protocol.errors import LomaraError
@@ -51,6 +59,8 @@ logger = logging.getLogger(__name__)
 _Result = TypeVar("_Result")
 # An import counts as hung once it outlasts the longest successful one by this much.
 _MAX_IMPORT_OVERRUN_SECONDS = 30.0
+# Of the model. An elastic lease leaves time to encode, check and save its update at this rate.
+_ENCODING_BYTES_PER_SECOND = 50e6
 
 
 @dataclass(slots=True)
@@ -100,6 +110,7 @@ class TrainerWork:
             self._cache.pin_directory(self._frozen_path.parent)
         self._has_process = False
         self._has_slow_import = False
+        self._limit_writer: LimitWriter | None = None
         # Fetching and importing the code overlap the model's download.
         self._acquisition = asyncio.create_task(self._acquire_process())
 
@@ -158,7 +169,14 @@ class TrainerWork:
         self._timer.set_suspended(is_suspended)
         self._update_compute_units()
 
+    def set_limit(self, limit: WorkLimit) -> None:
+        self._limit_writer = self._limit_writer or LimitWriter(self._files.directory)
+        stop_time = limit.stop_time - self._grant.model_size / _ENCODING_BYTES_PER_SECOND
+        self._limit_writer.write_limit(WorkLimit(limit.work_fraction, stop_time))
+
     def close(self, is_acknowledged: bool) -> None:
+        if self._limit_writer is not None:
+            self._limit_writer.close()
         if not self._acquisition.cancel() and not self._acquisition.cancelled():
             self._acquisition.exception()  # The lease may have ended before it awaited this.
         self._release_process()
@@ -264,6 +282,7 @@ class TrainerWork:
             work_fraction=grant.work_fraction,
             slot_index=self._devices.slot_index,
             devices=self._devices.used_devices if self._devices.is_exclusive else (),
+            work_bounds=grant.work_bounds,
             train=train,
             measure_affinity=self._measure_affinity,
             buffer_tensors=grant.buffer_tensors,
@@ -296,7 +315,12 @@ class TrainerWork:
             raise WorkError("invalid_affinity")
         scalars = self._select_scalars(summary.scalars)
         counts = self._select_sample_counts(summary)
-        return Update([content], summary.digest, summary.sample_count, scalars, affinity, counts)
+        update = Update([content], summary.digest, summary.sample_count, scalars, affinity, counts)
+        if self._grant.work_bounds:
+            update.is_work_fixed = summary.is_work_fixed
+            if TIMINGS_SCALAR in self._policy.scalars:  # The work done by a deadline is a speed.
+                update.work_fraction = summary.work_fraction
+        return update
 
     def _clip_update(self, summary: UpdateSummary, clip_norm: float) -> Update:
         """The agent clips, because the trainer may be the tenant's code. Nothing else is sent."""
@@ -319,7 +343,9 @@ class TrainerWork:
             # The rounding error of the unclipped delta can exceed clip_norm by any factor.
             write_file_atomically(residual_path, serialize_tensors({}))
         path.unlink()  # The trainer may still have it open.
-        return Update([content], compute_digest(content), 1, {}, None)
+        update = Update([content], compute_digest(content), 1, {}, None)
+        update.is_work_fixed = self._grant.work_bounds is not None  # The trainer cannot choose it.
+        return update
 
     def _select_scalars(self, scalars: ScalarsByTask) -> ScalarsByTask:
         selected: ScalarsByTask = {}

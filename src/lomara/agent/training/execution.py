@@ -6,6 +6,7 @@ import logging
 import math
 import operator
 import re
+import statistics
 import sys
 from collections.abc import Callable, Mapping
 from pathlib import Path
@@ -16,6 +17,7 @@ import numpy as np
 
 from lomara.agent.training.frozen import FrozenTensors
 from lomara.agent.training.loading import Trainer, is_forked_child
+from lomara.agent.training.local_work import WorkMeter, attach_meter
 from lomara.agent.training.messages import (
     MODEL_FILE_NAME,
     EvaluationSummary,
@@ -60,6 +62,8 @@ class Execution:
         self._trainer = trainer
         self._request = request
         self._member_error: Exception | None = None  # The first one.
+        self._work_fractions: list[float] = []  # Of each successful call, if the lease is elastic.
+        self._is_work_fixed = False
         self._directory = Path(request.lease_directory)
         self._base = map_file(self._directory / MODEL_FILE_NAME)
         self._frozen = FrozenTensors(request.frozen_path)
@@ -171,8 +175,11 @@ class Execution:
     def _train_models(self) -> MergedResult:
         is_merged = len(self._contexts) > 1
         if is_merged and self._trainer.train_merged is not None:
-            result = self._trainer.train_merged(self._load_models(), self._contexts)
-            return _require_type(result, MergedResult)
+            meter = self._create_meter(1)
+            contexts = {task: attach_meter(x, meter) for task, x in self._contexts.items()}
+            result = self._trainer.train_merged(self._load_models(), contexts)
+            self._record_work(meter, _require_type(result, MergedResult))
+            return result
         models: dict[str, dict[str, Array]] = {}
         scalars: dict[str, Scalars] = {}
         work_fraction = self._request.work_fraction / len(self._contexts)
@@ -181,7 +188,8 @@ class Execution:
             task, context = context.task, dataclasses.replace(context, work_fraction=work_fraction)
             base = self._load_models()[task]
             received = {} if base.is_ordered else dict(base.items())
-            trained = self._trainer.train(base, context)
+            meter = self._create_meter(len(self._contexts))
+            trained = self._trainer.train(base, attach_meter(context, meter))
             count = _convert_count(_require_type(trained, TrainResult).sample_count)
             if is_merged and count == 0:  # Its tensors may not be finite.
                 return 0
@@ -193,6 +201,7 @@ class Execution:
                 # The trainer may reuse its tensors for the next member.
                 model = {name: array.copy() for name, array in model.items()}
             scalars[task] = self._copy_scalars(task, trained)
+            self._record_work(meter, trained)
             models[task] = model
             return count
 
@@ -200,6 +209,16 @@ class Execution:
         models = {x: models[x] if x in models else self._load_stored_tensors(x) for x in counts}
         affinity = self._average_trunks(models, counts) if is_merged else None
         return MergedResult(models, max(counts.values()), scalars, affinity, counts)
+
+    def _create_meter(self, member_count: int) -> WorkMeter | None:
+        if (bounds := self._request.work_bounds) is None:
+            return None
+        return WorkMeter(bounds, self._request.work_fraction, member_count, self._directory)
+
+    def _record_work(self, meter: WorkMeter | None, result: TrainResult | MergedResult) -> None:
+        if meter is not None and result.sample_count:
+            self._work_fractions.append(meter.measure_fraction(result.work_fraction))
+            self._is_work_fixed |= not meter.is_adjustable
 
     def _load_stored_tensors(self, task: str) -> dict[str, Array]:
         """Return the task's base version without its tied names."""
@@ -247,13 +266,16 @@ class Execution:
                 stored = self._load_stored_tensors(task)
                 model.update({name: stored[name] for name in stored.keys() - self._trunk_names})
         trained = combine_member_tensors(models, request.members)
-        digest = write_update(request, self._base, trained, max(counts.values()))
+        work_fraction = statistics.fmean(self._work_fractions or [1.0])
+        digest = write_update(request, self._base, trained, max(counts.values()), work_fraction)
         return UpdateSummary(
             digest,
             max(counts.values()),
             self._select_scalars({x: item for x, item in result.scalars.items() if counts.get(x)}),
             self._convert_affinity(result) if request.measure_affinity else None,
             counts,
+            work_fraction,
+            self._is_work_fixed,
         )
 
     def _convert_affinity(self, result: MergedResult) -> list[list[float]] | None:

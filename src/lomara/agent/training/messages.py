@@ -11,8 +11,10 @@ from lomara.protocol.values import (
     MemberSampleCounts,
     Name,
     NonNegativeInt,
+    PositiveFloat,
     TaskScalars,
 )
+from lomara.protocol.work import WorkBounds
 
 MODEL_FILE_NAME = "model.safetensors"
 UPDATE_FILE_NAME = "update.safetensors"
@@ -41,6 +43,7 @@ class WorkRequest(Struct, kw_only=True):
     watched_directory: str | None = None  # See WorkReply.has_changed_files.
     slot_index: int = 0
     devices: tuple[str, ...] = ()
+    work_bounds: WorkBounds | None = None  # None: the update is not normalized for its work.
 
 
 class UpdateSummary(Struct):
@@ -49,6 +52,8 @@ class UpdateSummary(Struct):
     scalars: TaskScalars
     affinity: Affinity | None
     member_sample_counts: MemberSampleCounts = {}
+    work_fraction: PositiveFloat = 1.0  # The divisor of its deltas.
+    is_work_fixed: bool = False  # The trainer did not follow its work limit.
 
 
 class EvaluationSummary(Struct):

@@ -29,17 +29,25 @@ logger = logging.getLogger(__name__)
 
 
 def write_update(
-    request: WorkRequest, base: Buffer, trained: Mapping[str, Array], sample_count: int
+    request: WorkRequest,
+    base: Buffer,
+    trained: Mapping[str, Array],
+    sample_count: int,
+    work_fraction: float = 1.0,
 ) -> str:
     """Return the digest of the update."""
     path = Path(request.lease_directory) / UPDATE_FILE_NAME
     statistic_names = list_statistic_names(trained, request.members, request.buffer_tensors)
     try:
         if (quantization := request.quantization) is None:
-            return _write_dense_update(request, base, trained, statistic_names)
+            return _write_dense_update(request, base, trained, statistic_names, work_fraction)
         allows_strides = not quantization.min_bits_per_parameter
         quantizer = create_update_quantizer(
-            base, trained, statistic_names, allows_strides=allows_strides
+            base,
+            trained,
+            statistic_names,
+            allows_strides=allows_strides,
+            work_fraction=work_fraction,
         )
         with path.open("wb") as file:
             bits = quantization.compute_bits(sample_count)
@@ -57,7 +65,11 @@ def check_trained_model(base: Mapping[str, Array], trained: Mapping[str, Array])
 
 
 def _write_dense_update(
-    request: WorkRequest, base: Buffer, trained: Mapping[str, Array], statistic_names: set[str]
+    request: WorkRequest,
+    base: Buffer,
+    trained: Mapping[str, Array],
+    statistic_names: set[str],
+    work_fraction: float,
 ) -> str:
     directory, residual = Path(request.lease_directory), None
     if request.encoding in RESIDUAL_ENCODINGS:
@@ -69,6 +81,7 @@ def _write_dense_update(
         request.encoding,
         residual,
         statistic_names,
+        work_fraction=work_fraction,
         allocate_update=partial(_create_mapped_file, directory / UPDATE_FILE_NAME),
         allocate_residual=partial(_create_mapped_file, residual_path),
     )

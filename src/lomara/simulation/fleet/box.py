@@ -182,6 +182,7 @@ class FleetBox(BoxHost):
                 self._upload_rates.pop(grant.lease, None),
                 update.size if update and grant.encoding != "native" else None,
                 work.download_bytes if work else None,
+                update.work_fraction if update else None,
             )
         )
 

@@ -5,9 +5,10 @@ import math
 import time
 from dataclasses import dataclass, field
 
-from lomara.agent.work import HeldOutMetrics, Update, WorkResult
+from lomara.agent.work import HeldOutMetrics, Update, WorkLimit, WorkResult
 from lomara.protocol.box import Grant
 from lomara.protocol.clock import ClusterClock
+from lomara.simulation.fleet.elastic import ElasticTimer
 from lomara.simulation.fleet.versions import HeldPrefix, PrefixCache
 from lomara.simulation.models import ModelCatalog
 from lomara.simulation.population import EVALUATION_TIME_FRACTION, SimulatedBox
@@ -74,6 +75,7 @@ class SimulatedWork:
         self._model_bytes = 0  # Downloaded.
         self._cache: PrefixCache | None = None
         self._countdown = Countdown()
+        self._elastic_timer = ElasticTimer(grant.work_bounds) if grant.work_bounds else None
 
     @property
     def download_bytes(self) -> int:
@@ -90,9 +92,15 @@ class SimulatedWork:
 
     async def compute_result(self) -> WorkResult:
         grant, box, model = self._grant, self._box, self._model_prefix
+        codec_seconds = 0.0
         if grant.quantization and self._cache:
             seconds = self._fleet.compute_codec_seconds(grant.model_size, self._cache.patch_count)
-            self._duration_seconds += self._clock.to_real_seconds(seconds / box.speed)
+            codec_seconds = self._clock.to_real_seconds(seconds / box.speed)
+        if self._elastic_timer is not None:
+            nominal_seconds = self._duration_seconds / grant.work_fraction
+            fraction = await self._elastic_timer.wait_for_end(nominal_seconds, codec_seconds)
+            return WorkResult(self._train_model(fraction))
+        self._duration_seconds += codec_seconds
         self._countdown.start(self._duration_seconds)
         if self._duration_seconds > 2 * _TRAINING_INTERVAL_SECONDS:
             await asyncio.sleep(-time.monotonic() % _TRAINING_INTERVAL_SECONDS)
@@ -101,28 +109,40 @@ class SimulatedWork:
             scalars = self._job.evaluate_on_box(model, box.index, box.sample_count)
             result.metrics = HeldOutMetrics(box.sample_count, scalars)
         if grant.train:
-            update = self._job.train(
-                model,
-                box.index,
-                box.sample_count,
-                grant.lease,
-                grant.work_fraction,
-                grant.measure_affinity,
-                grant.quantization.max_bytes if grant.quantization else math.inf,
-            )
-            result.update = SketchedUpdate(
-                update.parts,
-                update.digest,
-                box.sample_count,
-                update.scalars,
-                update.affinity,
-                sketches=update.sketches,
-            )
+            result.update = self._train_model(grant.work_fraction)
         await self._countdown.wait()
         return result
 
+    def _train_model(self, work_fraction: float) -> SketchedUpdate:
+        grant, box, is_elastic = self._grant, self._box, self._elastic_timer is not None
+        update = self._job.train(
+            self._model_prefix,
+            box.index,
+            box.sample_count,
+            grant.lease,
+            work_fraction,
+            grant.measure_affinity,
+            grant.quantization.max_bytes if grant.quantization else math.inf,
+            is_elastic,
+        )
+        return SketchedUpdate(
+            update.parts,
+            update.digest,
+            box.sample_count,
+            update.scalars,
+            update.affinity,
+            work_fraction=work_fraction if is_elastic else None,
+            sketches=update.sketches,
+        )
+
+    def set_limit(self, limit: WorkLimit) -> None:
+        assert self._elastic_timer is not None
+        self._elastic_timer.set_limit(limit)
+
     def set_suspended(self, is_suspended: bool) -> None:
         self._countdown.set_suspended(is_suspended)
+        if self._elastic_timer is not None:
+            self._elastic_timer.set_suspended(is_suspended)
 
     def close(self, is_acknowledged: bool) -> None:
         pass

@@ -138,6 +138,7 @@ class JobModel:
         work_fraction: float = 1.0,
         measure_affinity: bool = False,
         max_bytes: float = math.inf,
+        is_elastic: bool = False,
     ) -> SimulatedUpdate:
         """Train on the box's data. The result depends on nothing but the arguments."""
         base = self._load_network(model)
@@ -150,6 +151,8 @@ class JobModel:
             max(1, round(STEP_COUNT * work_fraction)),
         )
         delta = Network(base.family, trained.trunk - base.trunk, trained.heads - base.heads)
+        if is_elastic:
+            delta = Network(base.family, delta.trunk / work_fraction, delta.heads / work_fraction)
         deltas = dict(zip(self._head_names, delta.get_heads(), strict=True))
         parts, decoded = self._group.encoder.encode(
             self._layout, deltas | {TRUNK_TENSOR: delta.trunk}, lease_id, max_bytes
