@@ -10,6 +10,7 @@ import pytest
 from differential.record import Json, RunRecord, VersionRecord
 from differential.reference import (
     TaskReference,
+    compute_work_scale,
     describe_update,
     get_rounding_steps,
     is_statistic,
@@ -61,6 +62,10 @@ def compare_manifests(record: RunRecord, task: str) -> Iterator[str]:
                 yield f"manifest {number} has {entry}, of a held-out site"
             if not 0 <= entry["staleness"] <= max_staleness:
                 yield f"manifest {number} has {entry}, with {max_staleness=}"
+        if updates := list_updates(record, task, number):
+            scale, expected_scale = version.manifest["work_scale"], compute_work_scale(updates)
+            if scale != pytest.approx(expected_scale):
+                yield f"manifest {number} has work_scale {scale}; expected {expected_scale}"
     for (box, base_version), count in counts.items():
         if count > 1:
             yield f"the manifests have {count} updates of {box} on version {base_version}"

@@ -183,6 +183,13 @@ FACTORS = {
             has_held_out_site=True,
         ),
     },
+    "work": {
+        "nominal": Feature(require_effect("max_work_fraction", 3)),
+        "elastic": Feature(
+            require_effect("max_work_fraction", 1),
+            keys={"min_work_fraction": 0.5, "max_work_fraction": 3},
+        ),
+    },
     "sample_limit": {
         "uncapped": Feature(require_effect("max_sample_count", 50)),
         "capped": Feature(require_effect("max_sample_count", 1000), keys={"max_sample_count": 50}),

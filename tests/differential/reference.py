@@ -7,12 +7,13 @@ and each version from the published earlier ones, so that rounding errors do not
 import math
 from collections.abc import Iterator
 from fnmatch import fnmatchcase
+from statistics import fmean
 from typing import NamedTuple
 
 import numpy as np
 
 from differential.record import Json, RunRecord, VersionRecord
-from differential.workload import Tensors, get_sample_count, train_tensor
+from differential.workload import Tensors, get_sample_count, get_work_fraction, train_tensor
 
 INT8_GROUP_SIZE = 1024
 
@@ -24,6 +25,7 @@ class Update(NamedTuple):
     tasks: list[str]  # Those that its lease trained.
     own_count: int  # The task's sample count, up to max_sample_count.
     trunk_count: int
+    work_fraction: float
 
 
 def limit_sample_count(spec: Json, sample_count: int) -> int:
@@ -35,7 +37,18 @@ def describe_update(record: RunRecord, task: str, number: int, entry: Json) -> U
     spec, staleness = record.tasks[task].spec, entry["staleness"]
     counts = {x: limit_sample_count(spec, get_sample_count(record.seed, x, box)) for x in tasks}
     discount = 1 / math.sqrt(1 + staleness)
-    return Update(box, number - 1 - staleness, discount, tasks, counts[task], max(counts.values()))
+    base_version, work_fraction = number - 1 - staleness, 1.0
+    if (max_fraction := spec.get("max_work_fraction", 1)) > 1:
+        # The nominal work of a merged lease is that of one task, divided among its members.
+        reports = [get_work_fraction(record.seed, x, box, base_version) for x in tasks]
+        work_fraction = fmean(min(report * len(tasks), max_fraction) for report in reports)
+    trunk_count = max(counts.values())
+    return Update(box, base_version, discount, tasks, counts[task], trunk_count, work_fraction)
+
+
+def compute_work_scale(updates: list[Update]) -> float:
+    weights = [update.trunk_count * update.discount for update in updates]
+    return fmean([update.work_fraction for update in updates], weights)
 
 
 def list_updates(record: RunRecord, task: str, number: int) -> list[Update]:
@@ -124,7 +137,7 @@ class TaskReference:
         mean_delta = np.tensordot(weights, deltas, 1) / counts.sum()
         if previous.dtype.kind == "i":
             return previous + mean_delta
-        return previous + self._compute_step(name, mean_delta)
+        return previous + self._compute_step(name, compute_work_scale(updates) * mean_delta)
 
     def _compute_sent_delta(self, name: str, update: Update) -> np.ndarray:
         """Use the tensor's own precision, as a box does: its last bit can decide a rounding."""
@@ -134,6 +147,8 @@ class TaskReference:
         if base.dtype.kind == "i":
             return np.rint(np.mean(deltas, axis=0))
         delta = deltas[0] if len(deltas) == 1 else (base + np.mean(deltas, axis=0)) - base
+        if not is_statistic(self._spec, name):
+            delta = delta / update.work_fraction
         delta = delta + self._residuals.get((update.box, name), 0)
         sent = ROUNDINGS[self._spec.get("encoding", "native")](delta)
         if not is_statistic(self._spec, name):

@@ -120,7 +120,7 @@ def _write_box_policy(directory: Path, marker_directory: Path) -> Path:
         directory,
         options={"box": directory.name, "marker_directory": str(marker_directory)},
         trainers={"trainer": trainer},
-        scalars=SCALAR_NAMES,
+        scalars=(*SCALAR_NAMES, "timings"),
     )
 
 

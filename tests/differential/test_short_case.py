@@ -15,6 +15,7 @@ LEVELS = {
     "staleness": "stale",
     "merging": "merged",
     "evaluation": "evaluated",
+    "work": "elastic",
 }
 
 
@@ -49,6 +50,10 @@ def change_weight(record):
     get_last_version(record).manifest["updates"][0]["weight"] *= 1.001
 
 
+def change_work_scale(record):
+    get_last_version(record).manifest["work_scale"] *= 1.001
+
+
 def exchange_metrics(record):
     get_last_version(record).info["metrics"] = record.tasks["first"].versions[-1].info["metrics"]
 
@@ -70,6 +75,7 @@ PLANTED_ERRORS = {
     drop_update: "neither published nor pending",
     repeat_update: "2 updates of",
     change_weight: "expected weight",
+    change_work_scale: "has work_scale",
     exchange_metrics: "has metrics",
     lose_evaluation: "has evaluation",
     worsen_best_version: "the best version",

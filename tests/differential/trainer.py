@@ -3,7 +3,7 @@
 import time
 from pathlib import Path
 
-from differential.workload import compute_scalars, get_sample_count, train_tensor
+from differential.workload import compute_scalars, get_sample_count, get_work_fraction, train_tensor
 from lomara.trainer import EvaluationResult, Model, TaskContext, TrainResult
 
 
@@ -27,7 +27,8 @@ def train(model: Model, context: TaskContext) -> TrainResult:
     key = (context.config["seed"], context.task, box)
     trained = {name: train_tensor(*key, version, name, base) for name, base in model.items()}
     trained |= {name: model[name] for name in context.config["frozen_names"]}
-    return TrainResult(trained, get_sample_count(*key), compute_scalars(*key, "train", model))
+    scalars = compute_scalars(*key, "train", model)
+    return TrainResult(trained, get_sample_count(*key), scalars, get_work_fraction(*key, version))
 
 
 def evaluate(model: Model, context: TaskContext) -> EvaluationResult:

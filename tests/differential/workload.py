@@ -41,6 +41,10 @@ def get_sample_count(seed: int, task: str, box: str, split: str = "train") -> in
     return int(create_generator(seed, task, box, split).integers(20, 100))
 
 
+def get_work_fraction(seed: int, task: str, box: str, version: int) -> float:
+    return float(create_generator(seed, task, box, version, "work").uniform(0.5, 2))
+
+
 def train_tensor(
     seed: int, task: str, box: str, version: int, name: str, base: np.ndarray
 ) -> np.ndarray:
