@@ -1,12 +1,16 @@
 """Elastic leases with real trainer processes, against a scripted worker."""
 
+import shutil
+from pathlib import Path
+
 import numpy as np
 import pytest
+from support import elastic_trainers
 from support.echo_box import expect_release
 from support.policies import write_policy
 from support.quantized import decode_stream
 from support.scripted_worker import wait_until
-from support.sites import get_delta, run_lease, run_site
+from support.sites import compute_source_digest, get_delta, run_lease, run_site
 
 from lomara.protocol.box import ELASTIC_FEATURE, Release, SetWork
 from lomara.protocol.quantization import Quantization
@@ -78,6 +82,17 @@ async def test_lease_without_bounds_sends_its_plain_delta_and_no_new_field(worke
     assert b"work_f" not in worker.received_bytes
 
 
+async def send_work_at_gate(worker, state_directory: Path, work_fraction: float) -> None:
+    """Change the work of lease box:1 while it trains, and wait for its upload."""
+    await wait_until((state_directory / "waiting").exists)
+    await worker.send_message(SetWork("box:1", work_fraction))
+    await worker.send_message(SetWork("box:7", 1.0))  # An unknown lease is ignored.
+    await worker.send_grant("box:2", dataset="unknown")  # Its refusal follows those messages.
+    await expect_release(worker, "box:2", "refused", "dataset")
+    (state_directory / "open").touch()
+    await expect_release(worker, "box:1", "uploaded")
+
+
 @pytest.mark.parametrize(("granted", "changed", "step_count"), [(3.0, 0.5, 10), (1.0, 2.0, 40)])
 async def test_running_trainer_follows_set_work(worker, tmp_path, granted, changed, step_count):
     directory = tmp_path / "lomara-agent/tasks/task"
@@ -86,15 +101,26 @@ async def test_running_trainer_follows_set_work(worker, tmp_path, granted, chang
         await worker.send_grant(
             "box:1", work_fraction=granted, work_bounds=BOUNDS, configs=[config]
         )
-        await wait_until((directory / "waiting").exists)
-        await worker.send_message(SetWork("box:1", changed))
-        await worker.send_message(SetWork("box:7", 1.0))  # An unknown lease is ignored.
-        await worker.send_grant("box:2", dataset="unknown")  # Its refusal follows those messages.
-        await expect_release(worker, "box:2", "refused", "dataset")
-        (directory / "open").touch()
-        await expect_release(worker, "box:1", "uploaded")
+        await send_work_at_gate(worker, directory, changed)
 
     assert get_sent_values(worker, "box:1") == (20, step_count, changed)
+
+
+@pytest.mark.skipif(not shutil.which("bwrap"), reason="needs bubblewrap")
+async def test_sandboxed_bundle_follows_set_work(worker, tmp_path):
+    source = Path(elastic_trainers.__file__).read_text() + "\ntrain = iterate\n"
+    digest = compute_source_digest(source)
+    (bundle_directory := tmp_path / "lomara-agent/bundles" / digest).mkdir(parents=True)
+    (bundle_directory / "trainer.py").write_text(source)
+    directory = tmp_path / "lomara-agent/tasks/task/bundle"
+    fields = {"trainer": f"bundle:{digest}", "work_bounds": BOUNDS, "work_fraction": 3.0}
+    async with run_site(worker, write_policy(tmp_path, bundles={"digests": [digest]})):
+        await worker.send_grant("box:1", configs=[{"gate": True, "step_seconds": 0.005}], **fields)
+        await send_work_at_gate(worker, directory, 0.5)
+        await run_lease(worker, "box:3", **fields)
+
+    assert get_sent_values(worker, "box:1") == (20, 10, 0.5)
+    assert get_sent_values(worker, "box:3") == (20, 60, 3.0)
 
 
 @pytest.mark.slow
@@ -145,21 +171,21 @@ async def test_quantized_update_is_normalized(worker, tmp_path):
 async def test_private_update_is_clipped_after_normalization_and_reports_no_work(worker, tmp_path):
     fields = {"privacy": PrivacySpec(1.0, 8.0), "work_bounds": BOUNDS, "work_fraction": 0.5}
     async with run_site(worker, write_policy(tmp_path, "elastic_trainers:iterate")):
-        await run_lease(worker, "box:1", **fields)
+        release = await run_lease(worker, "box:1", **fields)
 
     delta = get_delta(worker, "box:1")
     assert np.linalg.norm([delta["weight"], delta["norm.running_mean"]]) <= 1
     assert delta["weight"] == pytest.approx(2 * delta["norm.running_mean"])
-    assert b"work_fraction" not in worker.received_bytes
+    assert (worker.uploads["box:1"][0].work_fraction, release.work_fraction) == (1.0, None)
 
 
 async def test_site_that_withholds_timings_normalizes_and_reports_no_work(worker, tmp_path):
     policy = write_policy(tmp_path, "elastic_trainers:iterate", scalars=["loss"])
     async with run_site(worker, policy):
-        await run_lease(worker, "box:1", work_fraction=2.0, work_bounds=BOUNDS)
+        release = await run_lease(worker, "box:1", work_fraction=2.0, work_bounds=BOUNDS)
 
     assert get_sent_values(worker, "box:1") == (20, 40, 1.0)
-    assert b"work_fraction" not in worker.received_bytes
+    assert release.work_fraction is None
 
 
 @pytest.mark.parametrize("step_count", [0, -20])

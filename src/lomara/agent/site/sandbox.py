@@ -10,6 +10,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from lomara.agent.site.mounts import FileSystem
+from lomara.agent.training.local_work import LIMIT_FILE_NAME
 from lomara.agent.training.messages import (
     MODEL_FILE_NAME,
     RESIDUAL_FILE_NAME,
@@ -80,6 +81,12 @@ def send_inputs(request: WorkRequest, exchange_directory: Path) -> WorkRequest:
     if request.train:
         with contextlib.suppress(WorkError):  # It is absent, empty or unreadable.
             _copy_file(Path(request.residual_path), residual_path)
+    if request.work_bounds:  # The agent keeps writing this file, and never reads it.
+        source = Path(request.lease_directory, LIMIT_FILE_NAME)
+        try:
+            (exchange_directory / LIMIT_FILE_NAME).hardlink_to(source)
+        except OSError as error:
+            raise WorkError("invalid_result") from error
     return replace(
         request, lease_directory=str(exchange_directory), residual_path=str(residual_path)
     )
@@ -99,7 +106,7 @@ def receive_outputs(request: WorkRequest, exchange_directory: Path) -> None:
 def _clear_directory(directory: Path) -> None:
     names = (MODEL_FILE_NAME, UPDATE_FILE_NAME, RESIDUAL_FILE_NAME, _PREVIOUS_RESIDUAL_FILE_NAME)
     try:
-        for name in names:
+        for name in (*names, LIMIT_FILE_NAME):
             (directory / name).unlink(missing_ok=True)
     except OSError as error:
         raise WorkError("invalid_result") from error
