@@ -16,7 +16,7 @@ from msgspec import Struct
 
 from lomara.agent.box import Box
 from lomara.agent.connector import Connector
-from lomara.agent.work import BoxHost, Outcome, Update, Work, WorkResult
+from lomara.agent.work import BoxHost, Outcome, Update, Work, WorkLimit, WorkResult
 from lomara.protocol.box import INLINE_FEATURE, Capacity, Grant, Receipt, Rejection
 from lomara.protocol.tensors import compute_digest
 from lomara.runtime.process import run_process
@@ -67,6 +67,9 @@ class _IngestWork:
         return WorkResult(Update(parts, compute_digest(*parts), host.sample_count))
 
     def set_suspended(self, is_suspended: bool) -> None:
+        pass
+
+    def set_limit(self, limit: WorkLimit) -> None:
         pass
 
     def close(self, is_acknowledged: bool) -> None:
