@@ -17,6 +17,7 @@ import sys
 import tempfile
 import venv
 from collections import defaultdict
+from collections.abc import Sequence
 from pathlib import Path
 
 SOURCE_DIRECTORY = Path(__file__).resolve().parent
@@ -63,14 +64,14 @@ def parse_arguments() -> argparse.Namespace:
     return parser.parse_args()
 
 
-def install_peer(peer: str, environments_directory: Path) -> Path:
+def install_peer(peer: str, environments_directory: Path, packages: Sequence[str] = ()) -> Path:
     """Return the interpreter of the peer's virtual environment."""
     directory = environments_directory.resolve() / peer.removesuffix("-tls")
     python = directory / "bin/python"
     if not python.exists():
         venv.create(directory, with_pip=True)
     command = [python, "-m", "pip", "install", "--quiet", "--disable-pip-version-check"]
-    subprocess.run([*command, PEER_REQUIREMENTS[peer], "psutil"], check=True)
+    subprocess.run([*command, PEER_REQUIREMENTS[peer], "psutil", *packages], check=True)
     return python
 
 

@@ -30,6 +30,7 @@ _ENVIRONMENT = {
 
 class Deployment:
     warmup_round_count = 1
+    server_host = "127.0.0.1"
 
     def __init__(self, directory: Path, base_port: int, size_mb: int, client_count: int) -> None:
         self.directory = directory
@@ -59,10 +60,10 @@ class Deployment:
     def start_server(self, command: list[object]) -> None:
         def is_listening() -> bool:
             with socket.socket() as probe:
-                return probe.connect_ex(("127.0.0.1", self.base_port)) == 0
+                return probe.connect_ex((self.server_host, self.base_port)) == 0
 
         # Binding first proves that the listener found below is this deployment's.
-        socket.create_server(("127.0.0.1", self.base_port)).close()
+        socket.create_server((self.server_host, self.base_port)).close()
         self.start_process("server", command)
         self.wait_until(is_listening, "the server to listen")
 
@@ -109,13 +110,15 @@ class FlowerTlsDeployment(FlowerDeployment):
 
 class NvflareDeployment(Deployment):
     ADMIN_NAME = "admin@bench.test"
+    server_name = "localhost"  # Also the host on which it listens.
+    job_sources = (SOURCE_DIRECTORY / "nvflare_app.py", SOURCE_DIRECTORY / "workload.py")
 
     def start(self) -> None:
         sites = [f"site-{index}" for index in range(self.client_count)]
         kits = self._provision(sites)
-        for index, name in enumerate(["localhost", *sites]):
+        for index, name in enumerate([self.server_name, *sites]):
             self._configure_site(kits / name / "local", self.base_port + 1 + index)
-        self.start_server(self._get_command("server", kits / "localhost"))
+        self.start_server(self._get_command("server", kits / self.server_name))
         for index, name in enumerate(sites):
             self.start_client(index, [*self._get_command("client", kits / name), f"uid={name}"])
         server_log = self.directory / "server.log"
@@ -132,7 +135,7 @@ class NvflareDeployment(Deployment):
             "signature.SignatureBuilder": {},
         }
         participants = [
-            {"name": "localhost", "type": "server", "fed_learn_port": self.base_port},
+            {"name": self.server_name, "type": "server", "fed_learn_port": self.base_port},
             {"name": self.ADMIN_NAME, "type": "admin", "role": "project_admin"},
             *({"name": name, "type": "client"} for name in sites),
         ]
@@ -196,17 +199,10 @@ class NvflareDeployment(Deployment):
             *settings,
         ]
 
-    def _submit_job(self, admin_kit: Path) -> None:
-        from nvflare.fuel.flare_api.flare_api import new_secure_session
-
-        job_directory = self.directory / "job"
-        for name in ("config", "custom"):
-            (job_directory / "app" / name).mkdir(parents=True)
-        for name in ("nvflare_app.py", "workload.py"):
-            shutil.copy(SOURCE_DIRECTORY / name, job_directory / "app/custom")
+    def create_job_configs(self) -> tuple[dict[str, object], dict[str, object]]:
+        """Return the job's configurations of the server and of a client."""
         # The fastest of the polling intervals that were tried.
         poll_seconds = 0.5 if (self.size_mb, self.client_count) == (20, 8) else 1
-        common = {"format_version": 2, "components": [], "np_download_chunk_size": 2 << 20}
         controller = {
             "id": "controller",
             "path": "nvflare_app.RecordingFedAvg",
@@ -214,9 +210,21 @@ class NvflareDeployment(Deployment):
         }
         executor = {"tasks": ["train"], "executor": {"path": "nvflare_app.SyntheticExecutor"}}
         server = {"server": {"task_request_interval": poll_seconds}, "workflows": [controller]}
+        return server, {"executors": [executor]}
+
+    def _submit_job(self, admin_kit: Path) -> None:
+        from nvflare.fuel.flare_api.flare_api import new_secure_session
+
+        job_directory = self.directory / "job"
+        for name in ("config", "custom"):
+            (job_directory / "app" / name).mkdir(parents=True)
+        for path in self.job_sources:
+            shutil.copy(path, job_directory / "app/custom")
+        common = {"format_version": 2, "components": [], "np_download_chunk_size": 2 << 20}
+        server, client = self.create_job_configs()
         files = {
             "app/config/config_fed_server.json": common | server,
-            "app/config/config_fed_client.json": common | {"executors": [executor]},
+            "app/config/config_fed_client.json": common | client,
             "meta.json": {
                 "name": "bench",
                 "min_clients": self.client_count,

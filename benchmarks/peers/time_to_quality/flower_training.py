@@ -1,0 +1,47 @@
+"""Flower's `start_server` mode, its fastest, with FedAvg. Arguments: server|client ADDRESS."""
+
+import os
+import sys
+
+from flwr.client import NumPyClient, start_client
+from flwr.common import ndarrays_to_parameters, parameters_to_ndarrays
+from flwr.server import ServerConfig, start_server
+from flwr.server.strategy import FedAvg
+from learning import load_initial_arrays, save_peer_version, train_peer_arrays
+
+NAMES = list(load_initial_arrays())
+
+
+class TrainingClient(NumPyClient):
+    def fit(self, parameters, config):
+        arrays = dict(zip(NAMES, parameters, strict=True))
+        trained, sample_count = train_peer_arrays(arrays, config["base_version"])
+        return [trained[name] for name in NAMES], sample_count, {}
+
+
+class RecordingFedAvg(FedAvg):
+    def configure_fit(self, server_round, parameters, client_manager):
+        instructions = super().configure_fit(server_round, parameters, client_manager)
+        arrays = dict(zip(NAMES, parameters_to_ndarrays(parameters), strict=True))
+        save_peer_version(server_round - 1, arrays)
+        return instructions
+
+
+def main() -> None:
+    role, address = sys.argv[1:]
+    if role == "client":
+        start_client(server_address=address, client=TrainingClient().to_client(), insecure=True)
+        return
+    client_count = int(os.environ["PEER_CLIENT_COUNT"])
+    strategy = RecordingFedAvg(
+        fraction_evaluate=0,
+        min_fit_clients=client_count,
+        min_available_clients=client_count,
+        initial_parameters=ndarrays_to_parameters(list(load_initial_arrays().values())),
+        on_fit_config_fn=lambda server_round: {"base_version": server_round - 1},
+    )
+    start_server(server_address=address, config=ServerConfig(num_rounds=10**6), strategy=strategy)
+
+
+if __name__ == "__main__":
+    main()
