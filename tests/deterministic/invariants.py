@@ -128,7 +128,7 @@ def _validate_references(state: ClusterState) -> None:
             expected.update((version.model_id, version.manifest_id))
         expected.update(archive.blob_id for archive in task.archives)
     for job in state.jobs.values():
-        expected.update((job.model_id, job.optimizer_state_id, job.trunk_id))
+        expected.update((job.model_id, job.optimizer_state_id, job.trunk_id, job.keyframe_id))
         expected.update(patch.blob_id for patch in job.patches)
         for current in filter(None, (job.open_round, job.sealed_round)):
             expected.update(item.blob_id for item in current.sums)

@@ -21,7 +21,7 @@ TASKS = ("first", "second")
 SITES = ("north", "south")  # Each has one box, and the first a gateway.
 LAST_VERSION = 9
 SIZES = {"trunk": 400_000, "head": 20_000, "bias": 10, "frozen": 100_000}
-MODEL = {name: np.ones(size, np.float32) for name, size in SIZES.items()}
+MODEL = {x: np.random.default_rng(size).random(size, np.float32) for x, size in SIZES.items()}
 # At 16 bits, an update's error is under 2 ** -13 of its largest power of two, which is at most 4.
 UPDATE_TOLERANCE = LAST_VERSION * 4 * 2**-13
 
@@ -102,7 +102,8 @@ def test_final_version_is_exact_and_boxes_download_patches(tmp_path, cell_count)
     for site in SITES:
         releases = list_releases(tmp_path / "old" / f"old-{site}")
         patched = [x["download_bytes"] for x in releases if x.get("patch_count")]
-        # The merged job and each group start with a whole model.
+        # The merged job starts with a keyframe, and each group with a whole model.
+        assert releases[0]["download_bytes"] < 4 * SIZES["frozen"] + SIZES["trunk"]
         assert len(patched) == len(releases) - 3 >= 5
         assert max(patched) < 4 * (SIZES["trunk"] + 2 * SIZES["head"]) / 16
     assert "whole model" not in (tmp_path / "old/old-gateway/gateway.log").read_text()

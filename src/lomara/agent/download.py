@@ -6,6 +6,7 @@ from collections.abc import Awaitable, Callable, Sequence
 from lomara.agent.work import VersionCache, Work
 from lomara.protocol.box import Grant, GrantedPatch
 from lomara.protocol.errors import LomaraError
+from lomara.protocol.patches import KEYFRAME_BASE
 from lomara.protocol.tensors import create_hasher
 from lomara.transport.connection import Consumer
 from lomara.transport.messages import Download
@@ -19,7 +20,7 @@ Transfer = Callable[[Download, int, Consumer], Awaitable[None]]
 class ModelDownload:
     def __init__(self, grant: Grant, transfer: Transfer) -> None:
         self.byte_count = 0
-        self.patch_count = 0  # Of the patches that gave the model.
+        self.patch_count = 0  # Of the patches that gave the model from a cached version.
         self._grant = grant
         self._transfer = transfer
 
@@ -35,7 +36,7 @@ class ModelDownload:
         grant, chain = self._grant, self._grant.patches or ()
         digests = [*(patch.base_digest for patch in chain), grant.model_digest]
         try:
-            if (base_digest := cache.select_base(digests)) is None:
+            if (base_digest := cache.select_base(digests) or KEYFRAME_BASE) not in digests:
                 return False
             # A round can leave the model unchanged, so a digest can occur twice.
             patches = chain[len(digests) - 1 - digests[::-1].index(base_digest) :]
@@ -46,7 +47,7 @@ class ModelDownload:
                 raise
             logger.warning("downloading the whole model: %s", error, extra={"lease": grant.lease})
             return False
-        self.patch_count = len(patches)
+        self.patch_count = 0 if base_digest == KEYFRAME_BASE else len(patches)
         return True
 
     async def _download_patches(self, patches: Sequence[GrantedPatch], cache: VersionCache) -> None:

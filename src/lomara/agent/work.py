@@ -113,7 +113,10 @@ class VersionCache(Protocol):
         """Take the next part of the patch at `index`. `part` is valid only during the call."""
 
     async def apply_patches(self, sizes: Sequence[int]) -> None:
-        """Give the work its model, in place of consume_model; or else raise "corrupt"."""
+        """Give the work its model, in place of consume_model; or else raise "corrupt".
+
+        If select_base found no version, the first patch is a keyframe's.
+        """
 
     def store_model(self) -> None:
         """Hold the work's model, which is complete, for later leases."""

@@ -40,6 +40,7 @@ from lomara.protocol.tensors import (
     project_name,
 )
 from lomara.protocol.tensors.dtypes import get_sum_dtype, is_integer
+from lomara.protocol.tensors.keyframes import choose_keyframe_steps
 from lomara.protocol.tensors.layout import allocate_file, view_components
 from lomara.protocol.tensors.members import matches_any
 from lomara.protocol.tensors.normalization import VARIANCE_TENSORS, is_statistic
@@ -101,6 +102,7 @@ def aggregate_round(
     has_unknown_variances: bool = False,
     add_noise: _Noise | None = None,
     patch_bits: float | None = None,
+    has_keyframe: bool = False,
     mean_staleness: float = 0.0,
     work_scale: float = 1.0,
     allocate: Callable[[int], memoryview] = allocate_buffer,
@@ -116,6 +118,8 @@ def aggregate_round(
     Without `statistics`, the base of every update is `model`. With patch_bits, the result is
     rounded to `model` plus a patch of about that many bits for each parameter. work_scale
     multiplies the mean delta of every tensor but the integers and the statistics.
+    rounded to `model` plus a patch of about that many bits for each parameter. With has_keyframe,
+    the patch applies to the keyframe of `model`, and has the further bits that this lacks.
     """
     if not 0 < total_weight < math.inf:
         raise ValueError(f"{total_weight=} must be positive and finite")
@@ -198,7 +202,10 @@ def aggregate_round(
         for name, state in rounding_states.items():
             fraction = measure_feedback(previous_states[name], state)
             min_bits[name] = compute_stable_bits(fraction, optimizer, mean_staleness)
-        rounding = round_model(model, output, rounding_states, patch_bits, min_bits, thread_count)
+        keyframe_steps = choose_keyframe_steps(model, statistic_names) if has_keyframe else {}
+        rounding = round_model(
+            model, output, rounding_states, patch_bits, min_bits, keyframe_steps, thread_count
+        )
     return AggregationResult(output, model_norm, output_state, base_versions, rounding)
 
 

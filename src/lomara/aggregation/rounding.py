@@ -20,6 +20,7 @@ from lomara.protocol.patches import ROUNDING_THRESHOLD
 from lomara.protocol.tasks import Member
 from lomara.protocol.tensors import DTYPES, Array, Buffer, Layout, TensorEntry, parse_layout
 from lomara.protocol.tensors.dtypes import get_sum_dtype
+from lomara.protocol.tensors.keyframes import round_to_keyframe
 from lomara.protocol.tensors.layout import view_components
 from lomara.protocol.tensors.levels import CHUNK_SIZE, MAX_LEVEL, encode_levels
 from lomara.protocol.tensors.members import select_member_tensors
@@ -46,6 +47,7 @@ _MAX_RELATIVE_STEP = 0.975 / ROUNDING_THRESHOLD
 class Rounding(NamedTuple):
     patch: bytes
     steps: dict[str, float]  # Of each tensor that was rounded.
+    keyframe_steps: dict[str, float]  # Of those whose base is a keyframe's.
 
 
 class _RoundedTensor(NamedTuple):
@@ -55,12 +57,19 @@ class _RoundedTensor(NamedTuple):
     current: Array
     output: Array
     state: RoundingState
+    keyframe_step: float | None
 
-    def compute_difference(self, indices: slice) -> Array:
-        """A change that the dtype cannot hold yet takes no bits."""
+    def compute_base(self, indices: slice) -> Array:
+        """Return the values to which the patch applies."""
+        if self.keyframe_step is None:
+            return self.current[indices]
+        return round_to_keyframe(self.current[indices], self.keyframe_step, self.dtype)
+
+    def compute_difference(self, indices: slice, base: Array | None = None) -> Array:
+        """Subtract `base`, or else `current`. A change that the dtype cannot hold takes no bits."""
         work_dtype = DTYPES[get_sum_dtype(self.dtype)]
-        output, current = self.output[indices], self.current[indices]
-        difference: Array = np.subtract(output, current, dtype=work_dtype)
+        start = self.current[indices] if base is None else base
+        difference: Array = np.subtract(self.output[indices], start, dtype=work_dtype)
         return difference
 
     def list_blocks(self) -> list[slice]:
@@ -88,6 +97,7 @@ def round_model(
     states: Mapping[str, RoundingState],
     bits_per_parameter: float,
     min_bits: Mapping[str, float],
+    keyframe_steps: Mapping[str, float],
     thread_count: int,
 ) -> Rounding:
     """Round the tensors of `output` that have `states` and min_bits, and update their residuals."""
@@ -97,9 +107,10 @@ def round_model(
     for name, entry in layout.tensors.items():
         if name in states:
             current, exact = view_components(model, entry), view_components(output, entry)
-            tensors[name] = _RoundedTensor(entry.dtype, current, exact, states[name])
+            keyframe_step = keyframe_steps.get(name)
+            tensors[name] = _RoundedTensor(entry.dtype, current, exact, states[name], keyframe_step)
         else:
-            records[name] = _encode_exact_record(model, output, entry)
+            records[name] = _encode_exact_record(model, output, entry, name in keyframe_steps)
     exact_bytes = sum(len(part) for record in records.values() for part in record)
     exact_bits = 8 * exact_bytes / sum(tensor.current.size for tensor in tensors.values())
     bits = bits_per_parameter - min(exact_bits, _MAX_EXACT_FRACTION * bits_per_parameter)
@@ -112,29 +123,38 @@ def round_model(
         if step:
             records[name] = [bytes([RecordKind.ROUNDED]), STEP.pack(step)]
         else:
-            records[name] = _encode_exact_record(model, output, layout.tensors[name])
+            entry = layout.tensors[name]
+            records[name] = _encode_exact_record(model, output, entry, name in keyframe_steps)
     for name, coded in (block for blocks_of_range in ranges for block in blocks_of_range):
         records[name].append(coded)
     parts = [part for name in layout.tensors for part in records[name]]
-    return Rounding(b"".join([PATCH_MAGIC, *parts]), {x: y for x, y in steps.items() if y})
+    steps = {name: step for name, step in steps.items() if step}
+    keyframe_steps = {name: step for name, step in keyframe_steps.items() if name in steps}
+    return Rounding(b"".join([PATCH_MAGIC, *parts]), steps, keyframe_steps)
 
 
 def add_rounding(
-    manifests: Sequence[bytes], members: Sequence[Member], steps: Mapping[str, float]
+    manifests: Sequence[bytes], members: Sequence[Member], rounding: Rounding
 ) -> list[bytes]:
     """Return each member's manifest with its own tensors' steps. One manifest may stand for all."""
     results = []
     for member, manifest in zip(members, cycle(manifests)):
         fields = msgspec.json.decode(manifest, type=dict[str, msgspec.Raw])
-        own_steps = select_member_tensors(steps, member, members)
-        rounding = VersionRounding(ROUNDING_THRESHOLD, own_steps)
-        results.append(msgspec.json.encode({**fields, "rounding": rounding}))
+        own_rounding = VersionRounding(
+            ROUNDING_THRESHOLD,
+            select_member_tensors(rounding.steps, member, members),
+            select_member_tensors(rounding.keyframe_steps, member, members),
+        )
+        results.append(msgspec.json.encode({**fields, "rounding": own_rounding}))
     return results
 
 
-def _encode_exact_record(model: Buffer, output: Buffer, entry: TensorEntry) -> list[Buffer]:
+def _encode_exact_record(
+    model: Buffer, output: Buffer, entry: TensorEntry, has_rounded_base: bool
+) -> list[Buffer]:
     previous, values = (memoryview(buffer)[entry.start : entry.end] for buffer in (model, output))
-    if np.array_equal(np.frombuffer(previous, np.uint8), np.frombuffer(values, np.uint8)):
+    is_equal = np.array_equal(np.frombuffer(previous, np.uint8), np.frombuffer(values, np.uint8))
+    if is_equal and not has_rounded_base:
         return [bytes([RecordKind.UNCHANGED])]
     return [bytes([RecordKind.EXACT]), values]
 
@@ -149,6 +169,8 @@ def _choose_step(tensor: _RoundedTensor, bits: float) -> float:
     if not 0 < high < math.inf:
         return 0.0
     low = max(high * _MIN_RELATIVE_STEP, float(np.finfo(work_dtype).tiny))
+    # A keyframe's error is at most half of its step, and the levels must also cover that.
+    low = max(low, (tensor.keyframe_step or 0.0) / (MAX_LEVEL / 2))
     high = min(max(high * _MAX_RELATIVE_STEP, low), float(np.finfo(work_dtype).max))
     sample = tensor.compute_difference(get_sample_indices(tensor.current.size)).astype(np.float64)
     for _ in range(_STEP_SEARCH_COUNT):
@@ -183,9 +205,9 @@ def _round_blocks(
         for name, indices in blocks:
             tensor, step = tensors[name], steps[name]
             if step:
-                current = tensor.current[indices]
-                levels = _compute_levels(tensor.compute_difference(indices), step)
-                tensor.output[indices] = add_levels(current, levels, step, tensor.dtype)
+                base = tensor.compute_base(indices)
+                levels = _compute_levels(tensor.compute_difference(indices, base), step)
+                tensor.output[indices] = add_levels(base, levels, step, tensor.dtype)
                 coded_blocks.append((name, encode_levels(levels)))
             residual = tensor.state.residual[indices]
             residual -= tensor.compute_difference(indices)

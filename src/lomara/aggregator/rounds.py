@@ -27,12 +27,14 @@ from lomara.protocol.link import (
     OrderFailed,
     RoundAggregated,
     RoundInputs,
+    StoredKeyframe,
     SumsCompacted,
 )
 from lomara.protocol.tasks import Member
 from lomara.protocol.tensors import Buffer, get_update_layout, parse_layout
 from lomara.protocol.tensors.declaration import record_orders
 from lomara.protocol.tensors.frozen import describe_whole_model
+from lomara.protocol.tensors.keyframes import create_keyframe
 from lomara.protocol.tensors.members import combine_member_tensors
 from lomara.protocol.tensors.normalization import list_statistic_names
 from lomara.protocol.tensors.quantizer import measure_quantized_size
@@ -138,23 +140,28 @@ class RoundAggregator:
                 result = await self.preparations.take_result(order)
                 context.link.send_report(result or await self._produce_version(order))
             case ComposeJob():
-                models = [await self._load_model(blob, order.job) for blob in order.models]
-                trunk = await self._load_model(order.trunk, order.job) if order.trunk else None
-                model = await context.compute_threads.run(
-                    compose_model, models, order.members, trunk
-                )
-                blob = await self._store(model, order.job)
-                composed = JobComposed(order.job, order.round_id, blob)
-                if order.encoding == "quantized":
-                    layout = parse_layout(model)
-                    names = list_statistic_names(
-                        layout.tensors, order.members, order.buffer_tensors
-                    )
-                    composed.quantized_size = measure_quantized_size(layout, names)
-                elif order.encoding is not None:
-                    layout = get_update_layout(parse_layout(model), order.encoding)
-                    composed.update_bytes = layout.size
-                context.link.send_report(composed)
+                context.link.send_report(await self._compose_job(order))
+
+    async def _compose_job(self, order: ComposeJob) -> JobComposed:
+        threads = self._context.compute_threads
+        models = [await self._load_model(blob, order.job) for blob in order.models]
+        model, blob = models[0], order.models[0]
+        if len(models) > 1 or order.trunk:
+            trunk = await self._load_model(order.trunk, order.job) if order.trunk else None
+            model = await threads.run(compose_model, models, order.members, trunk)
+            blob = await self._store(model, order.job)
+        composed, layout = JobComposed(order.job, order.round_id, blob), parse_layout(model)
+        if order.encoding == "quantized":
+            names = list_statistic_names(layout.tensors, order.members, order.buffer_tensors)
+            composed.quantized_size = measure_quantized_size(layout, names)
+            if order.needs_keyframe:
+                allocate = self._context.buffers.allocate
+                files = await threads.run(create_keyframe, model, names, allocate)
+                blobs = [await self._store(file, order.job) for file in files]
+                composed.keyframe = StoredKeyframe(*blobs)
+        elif order.encoding is not None:
+            composed.update_bytes = get_update_layout(layout, order.encoding).size
+        return composed
 
     async def _produce_version(self, order: AggregateRound) -> RoundAggregated:
         """The caller reports the result at once, which keeps its blobs referenceable."""
@@ -230,6 +237,7 @@ class RoundAggregator:
             has_unknown_variances=order.has_unknown_variances,
             add_noise=partial(add_gaussian_noise, deviation=deviation) if deviation else None,
             patch_bits=order.patch_bits,
+            has_keyframe=order.has_keyframe,
             mean_staleness=order.mean_staleness,
             work_scale=order.work_scale,
             allocate=context.buffers.allocate,
@@ -244,7 +252,7 @@ class RoundAggregator:
             )
         manifests, patch = [order.manifest, *order.other_manifests], None
         if result.rounding is not None:
-            manifests = add_rounding(manifests, inputs.members, result.rounding.steps)
+            manifests = add_rounding(manifests, inputs.members, result.rounding)
             if next_model is result.model:  # A patch cannot change the header.
                 patch = result.rounding.patch
         model, manifest, next_state, patch_blob = await asyncio.gather(

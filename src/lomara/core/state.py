@@ -332,6 +332,7 @@ class Job(Struct):
     evaluation_review_time: float | None = 0.0  # When those are recomputed. None: not by time.
     patches: list[StoredPatch] = []  # A chain, oldest first.
     mean_patch_count: float = INITIAL_PATCH_COUNT  # In its boxes' recent downloads.
+    keyframe_id: str | None = None  # The rounded model that is leased in place of model_id.
     frozen_bytes: int = 0  # What a box downloads once, besides download_bytes.
 
     is_minimum_raised: bool = False  # spec.min_updates is the open round's min_box_count.
@@ -352,6 +353,10 @@ class Job(Struct):
         if self.spec.min_sites == 1:
             return 0
         return max(0, self.spec.min_sites - len(self.open_round.all_sites))
+
+    @property
+    def leased_model_id(self) -> str | None:
+        return self.keyframe_id or self.model_id
 
     @property
     def expected_upload_bytes(self) -> int:

@@ -27,6 +27,7 @@ def _list_task_blobs(state: ClusterState, task: Task) -> Iterator[tuple[str | No
     if (job := state.jobs.get(task.job)) is None:
         return
     yield job.model_id, "the model in training"
+    yield job.keyframe_id, "the model in training"
     yield job.trunk_id, "the model in training"
     yield job.optimizer_state_id, "optimizer state"
     for patch in job.patches:

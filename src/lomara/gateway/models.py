@@ -5,16 +5,14 @@ import contextlib
 import logging
 import os
 import time
-from collections.abc import Sequence
 from pathlib import Path
 
 from lomara.aggregator.tickets import Ticket
 from lomara.gateway.central import CentralClient
 from lomara.gateway.retention import RetainedBlobs
 from lomara.protocol.errors import LomaraError
-from lomara.protocol.patches import VersionPatch
-from lomara.protocol.tensors import create_hasher, parse_layout
-from lomara.protocol.tensors.patches import iterate_patched_parts
+from lomara.protocol.patches import KEYFRAME_BASE, VersionPatch
+from lomara.protocol.tensors.keyframes import write_chain_result
 from lomara.protocol.values import Blob
 from lomara.runtime.concurrency import SingleFlight
 from lomara.storage.buffers import BufferPool
@@ -81,14 +79,16 @@ class ModelCache:
         return data
 
     async def _patch_model(self, ticket: Ticket, destination: memoryview) -> bool:
-        """Return whether an earlier version and its patches gave the ticket's model."""
+        """Return whether patches, from an earlier version or a keyframe, gave the model."""
         chain = ticket.patches or ()
         try:
             for index in reversed(range(len(chain))):
-                if (base := await self._read_base(chain[index])) is not None:
+                is_keyframe = chain[index].base_id == KEYFRAME_BASE
+                base = None if is_keyframe else await self._read_base(chain[index])
+                if is_keyframe or base is not None:
                     loads = (self.load_blob(ticket, patch.blob) for patch in chain[index:])
                     patches = await asyncio.gather(*loads)
-                    digest = await asyncio.to_thread(_apply_patches, base, patches, destination)
+                    digest = await asyncio.to_thread(write_chain_result, base, patches, destination)
                     if digest != ticket.model.digest:
                         raise LomaraError("corrupt", f"the patched model has digest {digest}")
                     return True
@@ -106,13 +106,3 @@ class ModelCache:
             )
         except LomaraError:  # It is absent or damaged.
             return None
-
-
-def _apply_patches(base: memoryview, patches: Sequence[memoryview], destination: memoryview) -> str:
-    """Return the digest of the result."""
-    hasher, offset = create_hasher(), 0
-    for part in iterate_patched_parts(base, parse_layout(base), patches):
-        hasher.update(part)
-        destination[offset : offset + len(part)] = part
-        offset += len(part)
-    return hasher.hexdigest()

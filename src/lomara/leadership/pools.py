@@ -96,7 +96,7 @@ class WorkerPools:
             for box_name in worker.boxes.keys() & job.leases.keys():
                 lease_id = job.next_leases.get(box_name) or job.leases[box_name]
                 lease = state.boxes[box_name].leases[lease_id]
-                if lease.decision == "open" and lease.model_id == job.model_id:
+                if lease.decision == "open" and lease.model_id == job.leased_model_id:
                     counts[lease.upload_worker] += 1
         names = [
             x for x in router.pool if counts[x] and self._ledger.has_spool(x, job.upload_bytes)

@@ -6,6 +6,7 @@ import msgspec
 from msgspec.structs import replace
 
 from lomara.core.blobs import get_blob
+from lomara.core.jobs.keyframes import needs_keyframe
 from lomara.core.jobs.members import create_head_rules, get_optimizer
 from lomara.core.jobs.patches import plan_patch_bits
 from lomara.core.rounds.learning_rates import (
@@ -79,6 +80,7 @@ def create_aggregation(
         statistics=statistics,
         frozen=find_job_frozen(state, job),
         patch_bits=patch_bits,
+        has_keyframe=job.keyframe_id is not None,
         work_scale=work_scale,
         mean_staleness=compute_mean_staleness(sealed.entries) if patch_bits else 0.0,
         has_unknown_variances=state.tasks[job.tasks[0]].info.has_unknown_statistics,
@@ -102,4 +104,6 @@ def create_composition(state: ClusterState, job: Job) -> ComposeJob:
     trunk = get_blob(state, job.trunk_id) if job.trunk_id else None
     round_id = (job.sealed_round or job.open_round).id
     patterns = get_optimizer(state, job)[0].buffer_tensors
-    return ComposeJob(job.name, round_id, job.members, models, trunk, job.spec.encoding, patterns)
+    order = ComposeJob(job.name, round_id, job.members, models, trunk, job.spec.encoding, patterns)
+    order.needs_keyframe = needs_keyframe(state, job)
+    return order

@@ -529,6 +529,8 @@ class VersionRounding(Struct):
 
     threshold: float  # The fraction of a step from which a change rounds away from zero.
     steps: dict[str, float]  # By tensor. Every other tensor is exact.
+    # By tensor. If set, the predecessor is first rounded to the nearest multiple of this step.
+    keyframe_steps: dict[str, float] = {}
 
 
 class Manifest(Struct):

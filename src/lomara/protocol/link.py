@@ -233,12 +233,18 @@ class RoundPrepared(Tagged):
     result: RoundAggregated
 
 
+class StoredKeyframe(Record):
+    model: Blob
+    patch: Blob
+
+
 class JobComposed(Tagged):
     job: str
     round_id: int
     model: Blob
     update_bytes: int = 0  # The size of one encoded update. 0: unknown.
     quantized_size: QuantizedSize | None = None
+    keyframe: StoredKeyframe | None = None
 
 
 class OrderFailed(Tagged):
@@ -551,6 +557,7 @@ class AggregateRound(Tagged, tag="MergeRound"):
     frozen: FrozenBlob | None = None
     mean_staleness: float = 0.0  # Of its updates, by weight. Set only with patch_bits.
     work_scale: float = 1.0  # Multiplies the mean delta of every tensor that the optimizer changes.
+    has_keyframe: bool = False  # The patch applies to the keyframe of inputs.model.
     digest: str = ""  # Of the other fields, if the round has a PrepareRound.
 
 
@@ -577,6 +584,7 @@ class ComposeJob(Tagged):
     trunk: Blob | None = None  # A model whose trunk replaces that of the first.
     encoding: Encoding | None = None  # None from a leader of an earlier release.
     buffer_tensors: tuple[str, ...] = ()  # The patterns of the statistics.
+    needs_keyframe: bool = False
 
 
 class CopyBlob(Tagged):

@@ -19,6 +19,10 @@ MAX_CHAIN_FRACTION = 0.5  # Of the model's size.
 # The fraction of a step from which a change rounds away from zero. Most changes near a threshold
 # are small, so this leaves less error than 0.5 at the same size.
 ROUNDING_THRESHOLD = 0.75
+# The base_id and base_digest of a keyframe's patch, which needs no base.
+KEYFRAME_BASE = ""
+MIN_KEYFRAME_MODEL_BYTES = 1_000_000  # A smaller model takes under 2 s at 5 Mbps.
+KEYFRAME_BITS = 6.0  # For each parameter, with normally distributed values.
 
 
 class VersionPatch(Record):

@@ -140,7 +140,7 @@ class Dispatcher:
         times = {}
         for lease in box.box.leases.values():
             job = None if lease.holding else self._jobs_by_name.get(lease.job)
-            is_next = job and job.is_open and lease.model_id != job.job.model_id
+            is_next = job and job.is_open and lease.model_id != job.job.leased_model_id
             if job and is_next and now < (time := box.upload_time + 2 * job.commit_seconds):
                 times[job] = time
         for job in self.upcoming_jobs:

@@ -8,6 +8,8 @@ from lomara.protocol.box import Release
 from lomara.protocol.patches import has_patches
 from lomara.scheduling.requirements import MEGABITS_PER_BYTE
 
+_NO_VERSION = -1  # A keyframe's patch leads from it to version 0.
+
 
 class DownloadEstimates:
     """A box counts as holding a version only after a lease that was served from its cache.
@@ -25,9 +27,10 @@ class DownloadEstimates:
         self._megabits_by_version: dict[int, float] = {}  # From each version to the latest.
 
     def estimate_seconds(self, box_name: str, downlink_mbps: float) -> float:
+        first_megabits = self._megabits_by_version.get(_NO_VERSION, self._model_megabits)
         if (version := self.held_versions.get(box_name)) is not None:
-            return self._megabits_by_version.get(version, self._model_megabits) / downlink_mbps
-        seconds = self._model_megabits / downlink_mbps
+            return self._megabits_by_version.get(version, first_megabits) / downlink_mbps
+        seconds = first_megabits / downlink_mbps
         if self._frozen_megabits:
             seconds += min(self._frozen_megabits / downlink_mbps, self._max_frozen_seconds)
         return seconds
@@ -36,7 +39,7 @@ class DownloadEstimates:
         if not has_patches(job.spec.encoding):
             return
         latest = get_latest_version(state, job)
-        is_current = job.patches and job.patches[-1].model_id == job.model_id
+        is_current = job.patches and job.patches[-1].model_id == job.leased_model_id
         patches = reversed(job.patches) if is_current else ()
         sizes = (state.get_stored_blob(patch.blob_id).size for patch in patches)
         totals = accumulate(sizes, initial=0)
@@ -51,7 +54,9 @@ class DownloadEstimates:
         held_version = self.held_versions.get(lease.box)
         is_complete = release.outcome in ("uploaded", "evaluated")
         megabits = release.download_bytes * MEGABITS_PER_BYTE
-        is_hit = megabits < self._model_megabits + self._frozen_megabits / 2
+        is_hit = not megabits
+        if self._frozen_megabits:
+            is_hit = megabits < self._model_megabits + self._frozen_megabits / 2
         # No patch leads from a version beyond the chain, or to an earlier one.
         is_miss_expected = (
             held_version is not None

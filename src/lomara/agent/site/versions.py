@@ -13,8 +13,8 @@ import msgspec
 from lomara.agent.site.cache import FileCache, link_file
 from lomara.protocol.box import Grant
 from lomara.protocol.errors import LomaraError
-from lomara.protocol.tensors import compute_digest, create_hasher, parse_layout
-from lomara.protocol.tensors.patches import iterate_patched_parts
+from lomara.protocol.tensors import compute_digest, create_hasher
+from lomara.protocol.tensors.keyframes import iterate_chain_parts
 from lomara.runtime.files import map_file
 
 logger = logging.getLogger(__name__)
@@ -32,11 +32,13 @@ class VersionFiles:
         self._model_path = model_path
         self._base_path = model_path.with_name("base.safetensors")
         self._patch_path = model_path.with_name("patches")
+        self._has_base = False
 
     def select_base(self, digests: Collection[str]) -> str | None:
         for path in self._directory.glob("*"):
             if (digest := path.name.partition("-")[2]) in digests:
                 link_file(path, self._base_path)  # Another lease may evict it meanwhile.
+                self._has_base = True
                 return digest
         return None
 
@@ -46,10 +48,8 @@ class VersionFiles:
 
     async def apply_patches(self, sizes: Sequence[int]) -> None:
         try:
-            if self._base_path.stat().st_size != self._grant.model_size:
-                raise LomaraError("corrupt", "it has another size than the model")
-            base = map_file(self._base_path, mmap.ACCESS_READ)
-            if sizes:
+            base = self._map_base() if self._has_base else None
+            if sizes or base is None:
                 chain = memoryview(map_file(self._patch_path, mmap.ACCESS_READ))
                 patches = [chain[start:end] for start, end in pairwise([0, *accumulate(sizes)])]
                 # The thread may outlast the lease, so it must not create a file in its directory.
@@ -67,6 +67,11 @@ class VersionFiles:
             self._base_path.unlink(missing_ok=True)
             self._patch_path.unlink(missing_ok=True)
 
+    def _map_base(self) -> mmap.mmap:
+        if self._base_path.stat().st_size != self._grant.model_size:
+            raise LomaraError("corrupt", "it has another size than the model")
+        return map_file(self._base_path, mmap.ACCESS_READ)
+
     def store_model(self) -> None:
         """An evaluation of an earlier version keeps the later one."""
         version = self._grant.base_versions[0]
@@ -82,10 +87,12 @@ class VersionFiles:
             logger.warning("cannot cache the model: %s", error, extra={"lease": self._grant.lease})
 
 
-def _write_patched_model(base: mmap.mmap, patches: Sequence[memoryview], file: BinaryIO) -> str:
+def _write_patched_model(
+    base: mmap.mmap | None, patches: Sequence[memoryview], file: BinaryIO
+) -> str:
     """Return the digest of what was written."""
     hasher = create_hasher()
-    for part in iterate_patched_parts(base, parse_layout(base), patches):
+    for part in iterate_chain_parts(base, patches):
         hasher.update(part)
         file.write(part)
     return hasher.hexdigest()

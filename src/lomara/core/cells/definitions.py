@@ -56,7 +56,8 @@ def _define_task(state: ClusterState, task: Task) -> TaskDefinition:
 
 def _define_job(state: ClusterState, job: Job) -> JobDefinition:
     tasks = [_define_task(state, state.tasks[name]) for name in job.tasks]
-    blob_ids = dict.fromkeys(filter(None, (job.model_id, *(task.model_id for task in tasks))))
+    model_ids = [job.model_id, job.keyframe_id, *(task.model_id for task in tasks)]
+    blob_ids = dict.fromkeys(filter(None, model_ids))
     for task in tasks:
         blob_ids |= dict.fromkeys(x.model_id for x in task.earlier_versions if x.model_id)
     blob_ids |= dict.fromkeys(patch.blob_id for patch in job.patches)
@@ -70,6 +71,7 @@ def _define_job(state: ClusterState, job: Job) -> JobDefinition:
         upload_bytes=job.upload_bytes,
         quantized_rounds=job.quantized_rounds,
         model_id=job.model_id,
+        keyframe_id=job.keyframe_id,
         model_norm=job.model_norm,
         patches=job.patches,
         medians=Medians(job.norms.median_norm, job.norms.median_sample_count),

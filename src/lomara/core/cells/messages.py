@@ -86,6 +86,7 @@ class JobDefinition(Record):
     upload_bytes: int
     quantized_rounds: QuantizedRounds | None
     model_id: str | None
+    keyframe_id: str | None
     model_norm: float
     patches: list[StoredPatch]
     medians: Medians

@@ -189,6 +189,9 @@ def _copy_fields(context: Context, job: Job, definition: JobDefinition) -> None:
     retain_blob(state, definition.model_id)
     release_blob(context, job.model_id)
     job.model_id, job.model_norm = definition.model_id, definition.model_norm
+    retain_blob(state, definition.keyframe_id)
+    release_blob(context, job.keyframe_id)
+    job.keyframe_id = definition.keyframe_id
     for patch in definition.patches:
         retain_blob(state, patch.blob_id)
     drop_patches(context, job, len(job.patches))

@@ -13,6 +13,7 @@ from lomara.core.cells.state import Quota
 from lomara.core.context import Context
 from lomara.core.jobs.demand import is_waiting_for_members, refresh_demand
 from lomara.core.jobs.families import has_started
+from lomara.core.jobs.keyframes import add_keyframe, needs_keyframe
 from lomara.core.jobs.patches import drop_patches
 from lomara.core.jobs.quantization import (
     combine_quantized_sizes,
@@ -128,6 +129,8 @@ def create_job(state: ClusterState, task_names: Sequence[str]) -> Job:
     if spec.encoding == "quantized":
         job.quantized_rounds = QuantizedRounds(combine_quantized_sizes(infos))
         refresh_quantization(job)
+    if needs_keyframe(state, job):
+        job.model_id = None
     state.jobs[job.name] = job
     retain_blob(state, job.model_id)
     for task in tasks:
@@ -153,6 +156,7 @@ def remove_job(context: Context, job: Job) -> None:
         job.model_id,
         job.optimizer_state_id,
         job.trunk_id,
+        job.keyframe_id,
         *sealed_ids,
         *list_sum_ids(job.open_round),
     ):
@@ -162,16 +166,22 @@ def remove_job(context: Context, job: Job) -> None:
 
 
 def set_composed_model(context: Context, report: JobComposed) -> None:
-    job = context.state.jobs.get(report.job)
+    state, keyframe = context.state, report.keyframe
+    job = state.jobs.get(report.job)
+    new_blobs = [keyframe.model, keyframe.patch] if keyframe else []
+    if report.model.id not in state.blobs:  # It may be the version of the only member.
+        new_blobs.append(report.model)
     if (
         job is None
         or job.model_id is not None
         or (job.sealed_round or job.open_round).id != report.round_id
-        or not is_referenceable(context.state, report.model)
+        or not all(is_referenceable(state, blob) for blob in new_blobs)
     ):
-        discard_blobs(context, [report.model])
+        discard_blobs(context, new_blobs)
         return
-    job.model_id = add_blob(context.state, report.model)
+    job.model_id = add_blob(state, report.model)
+    if keyframe:
+        add_keyframe(state, job, keyframe)
     job.download_bytes = report.model.size
     if report.update_bytes:
         job.upload_bytes = report.update_bytes

@@ -30,12 +30,12 @@ def plan_patch_bits(state: ClusterState, job: Job) -> float | None:
 def append_patch(context: Context, job: Job, report: RoundAggregated) -> None:
     """Call before report.model replaces the job's model."""
     state = context.state
-    if report.patch is None or (job.patches and job.patches[-1].model_id != job.model_id):
+    if report.patch is None or (job.patches and job.patches[-1].model_id != job.leased_model_id):
         drop_patches(context, job, len(job.patches))
     if report.patch is None:
         return
-    assert job.model_id is not None
-    base = state.blobs[job.model_id]
+    assert job.leased_model_id is not None
+    base = state.blobs[job.leased_model_id]
     patch_id = add_blob(state, report.patch)
     job.patches.append(StoredPatch(patch_id, base.id, base.digest, report.model.id))
     sizes = [state.blobs[patch.blob_id].size for patch in job.patches]

@@ -110,7 +110,7 @@ def grant_lease(context: Context, grant: GrantLease) -> Lease:
 def create_lease(state: ClusterState, box: Box, job: Job, grant: GrantLease) -> Lease:
     """Add the lease to its box. The caller takes its capacity, and adds it to its job."""
     train = grant.evaluation is None
-    tasks, task_ids, model_id = job.tasks, job.task_ids, job.model_id
+    tasks, task_ids, model_id = job.tasks, job.task_ids, job.leased_model_id
     number = get_latest_version(state, job)
     if grant.evaluation is not None:
         name, number = grant.evaluation

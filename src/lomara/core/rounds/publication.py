@@ -6,6 +6,7 @@ from lomara.core.blobs import add_blob, discard_blobs, is_referenceable, release
 from lomara.core.context import Context
 from lomara.core.jobs.demand import finish_if_complete, refresh_demand
 from lomara.core.jobs.families import record_affinity
+from lomara.core.jobs.keyframes import release_keyframe
 from lomara.core.jobs.patches import append_patch
 from lomara.core.jobs.quantization import record_round_weights
 from lomara.core.rounds.learning_rates import compute_recent_staleness
@@ -71,6 +72,7 @@ def publish_round(context: Context, report: RoundAggregated) -> None:
         append_version(context, job, task, version)
 
     append_patch(context, job, report)
+    release_keyframe(context, job)
     replaced_ids = [job.model_id, job.optimizer_state_id]
     job.model_id, job.model_norm = add_blob(state, report.model), report.model_norm
     optimizer_state = report.optimizer_state

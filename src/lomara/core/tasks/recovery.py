@@ -13,6 +13,7 @@ from lomara.core.context import Context
 from lomara.core.jobs.composition import mark_replaced_trunks, split_job
 from lomara.core.jobs.demand import get_latest_version, refresh_demand, refresh_evaluations
 from lomara.core.jobs.inputs import UPLOADED_KINDS, find_unreadable_inputs
+from lomara.core.jobs.keyframes import release_keyframe
 from lomara.core.jobs.patches import drop_unreadable_patches
 from lomara.core.jobs.splits import record_split
 from lomara.core.leases.lifecycle import get_job_leases, revoke_lease
@@ -46,6 +47,9 @@ def set_unreadable_blobs(context: Context, command: SetUnreadableBlobs) -> None:
     state.unreadable_blob_ids.difference_update(command.removed)
     for job in state.jobs.values():
         drop_unreadable_patches(context, job, state.unreadable_blob_ids)
+        if job.keyframe_id in state.unreadable_blob_ids:
+            release_keyframe(context, job)
+            context.mark_job(job)
         is_stalled = bool(find_unreadable_inputs(state, job))
         if is_stalled != (job.name in stalled_jobs):
             refresh_demand(context, job, changed=True)
@@ -210,6 +214,7 @@ def _recover_group(context: Context, job: Job, group: GroupRecovery) -> None:
         _roll_back_model(context, job, group.model_version)
     if not _is_readable(state, job.model_id):
         release_blob(context, job.model_id)
+        release_keyframe(context, job)
         is_composed = len(job.tasks) > 1 or job.trunk_id is not None
         job.model_id = None if is_composed else state.tasks[job.tasks[0]].versions[-1].model_id
         retain_blob(state, job.model_id)

@@ -11,7 +11,7 @@ from enum import IntEnum
 import numpy as np
 
 from lomara.protocol.errors import LomaraError
-from lomara.protocol.tensors.dtypes import DTYPES, Array, get_sum_dtype
+from lomara.protocol.tensors.dtypes import DTYPES, Array, get_component_dtype, get_sum_dtype
 from lomara.protocol.tensors.layout import Buffer, Layout, TensorEntry, view_components
 from lomara.protocol.tensors.levels import CHUNK_SIZE, read_levels
 
@@ -82,9 +82,9 @@ class _PatchReader:
 
 
 def iterate_patched_parts(
-    model: Buffer, layout: Layout, patches: Sequence[Buffer]
+    model: Buffer | None, layout: Layout, patches: Sequence[Buffer]
 ) -> Iterator[memoryview]:
-    """Yield consecutive parts of `model` with all `patches` applied in order.
+    """Yield consecutive parts of `model` with all `patches` applied in order. None is all zeros.
 
     Each block passes through the whole chain while it is in the CPU cache. Nothing is read ahead,
     so a caller that stops early may pass prefixes. The caller checks the result's digest.
@@ -93,9 +93,15 @@ def iterate_patched_parts(
     yield memoryview(layout.header)
     for entry in layout.tensors.values():
         patchers = [patcher for reader in readers if (patcher := reader.read_record(entry))]
-        tensor = view_components(model, entry)
+        if model is None:
+            dtype = get_component_dtype(entry.dtype)
+            tensor = np.broadcast_to(
+                np.zeros(1, dtype), (entry.end - entry.start) // dtype.itemsize
+            )
+        else:
+            tensor = view_components(model, entry)
         for start in range(0, tensor.size, CHUNK_SIZE):
             values = tensor[start : start + CHUNK_SIZE]
             for patch_block in patchers:
                 values = patch_block(values)
-            yield values.view(np.uint8).data
+            yield np.ascontiguousarray(values).view(np.uint8).data

@@ -5,8 +5,7 @@ from collections.abc import Collection, Sequence
 from typing import NamedTuple
 
 from lomara.protocol.box import Grant
-from lomara.protocol.tensors.layout import get_header_size, parse_header
-from lomara.protocol.tensors.patches import iterate_patched_parts
+from lomara.protocol.tensors.keyframes import iterate_chain_parts
 
 
 class HeldPrefix(NamedTuple):
@@ -32,23 +31,25 @@ class PrefixCache:
         self._grant = grant
         self._model_prefix = model_prefix
         self._prefix_size = prefix_size
+        self._base: bytes | None = None
         self._patch_prefixes: defaultdict[int, bytearray] = defaultdict(bytearray)
 
     def select_base(self, digests: Collection[str]) -> str | None:
         held = self._held.get(self._key)
-        return held.digest if held and held.digest in digests else None
+        if held is None or held.digest not in digests:
+            return None
+        self._base = held.content
+        return held.digest
 
     def consume_patch(self, index: int, part: memoryview) -> None:
-        """The model's header is longer than the framing of its tensors' records in a patch."""
+        """The framing of a patch, with a keyframe's header, is shorter than the prefix."""
         self.patch_bytes += len(part)
         prefix = self._patch_prefixes[index]
-        prefix += part[: self._prefix_size - len(prefix)]
+        prefix += part[: 2 * self._prefix_size - len(prefix)]
 
     async def apply_patches(self, sizes: Sequence[int]) -> None:
         self.patch_count = len(sizes)
-        base = self._held[self._key].content
-        layout = parse_header(base[: get_header_size(base)])
-        parts = iterate_patched_parts(base, layout, list(self._patch_prefixes.values()))
+        parts = iterate_chain_parts(self._base, list(self._patch_prefixes.values()))
         while len(self._model_prefix) < self._prefix_size:
             self._model_prefix += next(parts)
 

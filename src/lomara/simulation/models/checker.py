@@ -102,6 +102,8 @@ class PaddingChecker:
     ) -> Array:
         """Within the tolerance of a threshold either level is right, so `actual` selects it."""
         step = rounding.steps[PADDING_TENSOR]
+        if keyframe_step := rounding.keyframe_steps.get(PADDING_TENSOR):
+            before = keyframe_step * np.rint(before / keyframe_step)
 
         def compute_levels(difference: Array) -> Array:
             magnitudes = np.floor(np.abs(difference) / step + 1 - rounding.threshold)

@@ -32,7 +32,11 @@ from lomara.protocol.work import WorkBounds, compute_upload_reserve
 from lomara.simulation.population import EVALUATION_TIME_FRACTION, Population, SimulatedBox
 from lomara.simulation.virtual.gateway import VirtualGateway
 from lomara.simulation.virtual.timeline import Timeline
-from lomara.simulation.virtual.transfers import estimate_update_bytes, select_downloads
+from lomara.simulation.virtual.transfers import (
+    estimate_update_bytes,
+    select_downloads,
+    starts_with_keyframe,
+)
 from lomara.simulation.virtual.worker import VirtualWorker
 from lomara.verification import history
 
@@ -271,6 +275,8 @@ class VirtualFleet:
         cpu_seconds = terms.train_seconds * order.work_fraction
         if terms.quantization:
             cpu_seconds += self._fleet.compute_codec_seconds(terms.model.size, patch_count)
+        if patch_count and starts_with_keyframe(terms, downloads):
+            patch_count = 0
         lease = box.leases[order.lease] = VirtualLease(
             box,
             order.lease,

@@ -11,13 +11,14 @@ from lomara.protocol.link import (
     LeaseTerms,
     Report,
     RoundAggregated,
+    StoredKeyframe,
     SumsCompacted,
     SumStored,
     SumVerdict,
     Update,
     WorkerInfo,
 )
-from lomara.protocol.patches import estimate_patch_bytes
+from lomara.protocol.patches import KEYFRAME_BITS, estimate_patch_bytes
 from lomara.protocol.values import Blob, create_blob_id
 from lomara.simulation.virtual.timeline import Timeline
 from lomara.simulation.workload import Workload, WorkloadTask
@@ -27,6 +28,7 @@ COPY_COUNT = 1  # The one worker holds every blob, so nothing needs repair.
 WORKER_INFO = WorkerInfo("node-0/0", "node-0", "", "", "", spool_bytes=2**62)
 SUM_SECONDS = 2.0  # Updates of one job and base version are summed for this long.
 AGGREGATION_SECONDS = 0.5
+KEYFRAME_REFINEMENT_BITS = 3.0  # Of the first patch. journal/keyframes.md has the measurements.
 # A synthetic model: the affinity of two tasks, and the rounds in which the loss falls by 1/e.
 RELATED_AFFINITY, UNRELATED_AFFINITY = 0.3, -0.05
 LOSS_DECAY_ROUND_COUNT = 12.0
@@ -98,8 +100,11 @@ class VirtualWorker:
         self.reports.append(SumsCompacted(inputs.round_id, inputs.sums[-1].end_index, blob))
 
     def compose_job(self, order: ComposeJob, size: int) -> None:
-        model = self.create_blob(size)
-        self.reports.append(JobComposed(order.job, order.round_id, model))
+        report = JobComposed(order.job, order.round_id, self.create_blob(size))
+        if order.needs_keyframe:
+            patch = self.create_blob(estimate_patch_bytes(size, KEYFRAME_BITS))
+            report.keyframe = StoredKeyframe(self.create_blob(size), patch)
+        self.reports.append(report)
 
     def aggregate_round(self, order: AggregateRound) -> None:
         self._timeline.schedule(
@@ -115,7 +120,8 @@ class VirtualWorker:
             inputs.job, inputs.round_id, model, 1.0, member_models, manifest, None
         )
         if order.patch_bits:
-            report.patch = self.create_blob(estimate_patch_bytes(model.size, order.patch_bits))
+            bits = order.patch_bits + (KEYFRAME_REFINEMENT_BITS if order.has_keyframe else 0)
+            report.patch = self.create_blob(estimate_patch_bytes(model.size, bits))
         self.reports.append(report)
 
 

@@ -1,0 +1,32 @@
+"""The keyframe that a large `quantized` job leases in place of its version 0.
+
+It only saves bytes. The first round's deltas are added to the exact model, so it may be dropped.
+"""
+
+from lomara.core.blobs import add_blob, release_blob
+from lomara.core.context import Context
+from lomara.core.jobs.demand import get_latest_version
+from lomara.core.state import ClusterState, Job, StoredPatch
+from lomara.protocol.link import StoredKeyframe
+from lomara.protocol.patches import KEYFRAME_BASE, MIN_KEYFRAME_MODEL_BYTES, has_patches
+
+
+def needs_keyframe(state: ClusterState, job: Job) -> bool:
+    """A task of one version gets none, since no later round could correct what its boxes saw."""
+    return (
+        has_patches(job.spec.encoding)
+        and job.download_bytes >= MIN_KEYFRAME_MODEL_BYTES
+        and get_latest_version(state, job) == 0
+        and job.spec.max_versions not in (0, 1)
+    )
+
+
+def add_keyframe(state: ClusterState, job: Job, keyframe: StoredKeyframe) -> None:
+    job.keyframe_id, patch_id = add_blob(state, keyframe.model), add_blob(state, keyframe.patch)
+    job.patches.append(StoredPatch(patch_id, KEYFRAME_BASE, KEYFRAME_BASE, job.keyframe_id))
+
+
+def release_keyframe(context: Context, job: Job) -> None:
+    """Its patch stays in the chain while later patches follow it."""
+    release_blob(context, job.keyframe_id)
+    job.keyframe_id = None

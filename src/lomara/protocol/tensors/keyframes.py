@@ -1,0 +1,123 @@
+"""A keyframe: a model rounded to about 6 bits a parameter, and the patch that builds it from zeros.
+
+Every step is a power of two, so all machines compute the same keyframe of a model.
+"""
+
+import math
+from collections.abc import Callable, Collection, Iterator, Sequence
+
+import numpy as np
+
+from lomara.protocol.tensors.digests import create_hasher
+from lomara.protocol.tensors.dtypes import DTYPES, Array, get_sum_dtype
+from lomara.protocol.tensors.layout import (
+    Buffer,
+    TensorEntry,
+    get_header_size,
+    parse_header,
+    parse_layout,
+    view_components,
+)
+from lomara.protocol.tensors.levels import CHUNK_SIZE, MAX_LEVEL, encode_levels
+from lomara.protocol.tensors.patches import (
+    MAX_VALUES,
+    PATCH_MAGIC,
+    STEP,
+    RecordKind,
+    iterate_patched_parts,
+)
+
+MIN_ROUNDED_SIZE = 4096  # In elements. Smaller tensors are exact.
+_LEVELS_PER_MEDIAN = 8  # The median magnitude is 8 to 16 steps.
+_MAX_SAMPLE_SIZE = 1 << 14
+
+
+def choose_keyframe_steps(model: Buffer, exact_names: Collection[str]) -> dict[str, float]:
+    """Return the step of each tensor that the model's keyframe rounds."""
+    steps = {}
+    for name, entry in parse_layout(model).tensors.items():
+        is_roundable = entry.dtype in MAX_VALUES and entry.element_count >= MIN_ROUNDED_SIZE
+        if is_roundable and name not in exact_names:
+            steps[name] = _choose_step(view_components(model, entry), entry)
+    return {name: step for name, step in steps.items() if step}
+
+
+def _choose_step(values: Array, entry: TensorEntry) -> float:
+    """Return 0 if the tensor must stay exact, as one with an attention mask's huge values."""
+    with np.errstate(invalid="ignore"):
+        largest = max(abs(float(values.max())), abs(float(values.min())))
+    if largest == 0:
+        return 1.0
+    # The multiplier is a prime, so the indices cover all rows and columns.
+    indices = np.arange(min(values.size, _MAX_SAMPLE_SIZE)) * 2654435761 % values.size
+    sample = np.abs(values[indices].astype(np.float64))
+    sample = sample[sample > 0]
+    if not (sample.size and largest < MAX_VALUES[entry.dtype] / 2):
+        return 0.0
+    step = math.ldexp(0.5, math.frexp(np.median(sample) / _LEVELS_PER_MEDIAN)[1])
+    if np.array_equal(sample, np.rint(sample)):  # Indices or counts.
+        step = min(step, 1.0)
+    is_normal = step >= np.finfo(DTYPES[get_sum_dtype(entry.dtype)]).tiny
+    return step if is_normal and largest / step <= MAX_LEVEL else 0.0
+
+
+def _compute_levels(values: Array, step: float, dtype: str) -> Array:
+    work_dtype = DTYPES[get_sum_dtype(dtype)]
+    levels: Array = np.rint(np.divide(values, work_dtype.type(step), dtype=work_dtype))
+    return levels
+
+
+def round_to_keyframe(values: Array, step: float, dtype: str) -> Array:
+    """Return the keyframe's values of a block of a tensor with that step."""
+    levels = _compute_levels(values, step, dtype)
+    # Adding zero turns -0.0 into 0.0, as the patch does.
+    rounded: Array = (levels * levels.dtype.type(step) + 0).astype(values.dtype, copy=False)
+    return rounded
+
+
+def create_keyframe(
+    model: Buffer, exact_names: Collection[str], allocate: Callable[[int], memoryview]
+) -> tuple[memoryview, bytes]:
+    """Return the keyframe, in memory from `allocate`, and its patch."""
+    patch = _encode_patch(model, choose_keyframe_steps(model, exact_names))
+    keyframe = allocate(len(model))
+    write_chain_result(None, [patch], keyframe)
+    return keyframe, patch
+
+
+def _encode_patch(model: Buffer, steps: dict[str, float]) -> bytes:
+    """Return the model's header, and then a patch that applies to zeros."""
+    layout = parse_layout(model)
+    parts: list[Buffer] = [layout.header, PATCH_MAGIC]
+    for name, entry in layout.tensors.items():
+        if name not in steps:
+            parts += [bytes([RecordKind.EXACT]), memoryview(model)[entry.start : entry.end]]
+            continue
+        parts += [bytes([RecordKind.ROUNDED]), STEP.pack(steps[name])]
+        values = view_components(model, entry)
+        for start in range(0, values.size, CHUNK_SIZE):
+            block = values[start : start + CHUNK_SIZE]
+            parts.append(encode_levels(_compute_levels(block, steps[name], entry.dtype)))
+    return b"".join(parts)
+
+
+def iterate_chain_parts(base: Buffer | None, patches: Sequence[Buffer]) -> Iterator[memoryview]:
+    """As iterate_patched_parts. Without `base`, the first patch is a keyframe's."""
+    source = memoryview(patches[0] if base is None else base)
+    header_size = get_header_size(source)
+    layout = parse_header(bytes(source[:header_size]))
+    if base is None:
+        patches = [source[header_size:], *patches[1:]]
+    return iterate_patched_parts(base, layout, patches)
+
+
+def write_chain_result(
+    base: Buffer | None, patches: Sequence[Buffer], destination: memoryview
+) -> str:
+    """Return the digest of what was written."""
+    hasher, offset = create_hasher(), 0
+    for part in iterate_chain_parts(base, patches):
+        hasher.update(part)
+        destination[offset : offset + len(part)] = part
+        offset += len(part)
+    return hasher.hexdigest()
