@@ -69,6 +69,7 @@ async def test_simulated_box_patches_its_prefix():
     held = {("task",): HeldPrefix(0, compute_digest(MODEL), bytes(MODEL[:prefix_size]))}
     grant, prefix = SimpleNamespace(members=[Member("task")], task_ids=()), bytearray()
     cache = PrefixCache(held, grant, prefix, prefix_size)
+    assert cache.select_base([compute_digest(MODEL)])
 
     for index, result in enumerate(results):
         for start in range(0, len(result.rounding.patch), 1000):

@@ -42,7 +42,9 @@ def create_links(box_count: int) -> None:
             _run_command(f"ip link set {device} up", side)
             _run_command(f"tc qdisc add dev {device} root {limit}", side)
         _run_command("ip link set lo up", index)
-        _run_command(f"ip route add {SERVER_HOST} via {subnet}.1", index)
+        # BBR takes a burst for the link's rate, and then retransmits most of a download.
+        _run_command(f"ip route add {SERVER_HOST} via {subnet}.1 congctl cubic", index)
+        _run_command(f"ip route add {subnet}.2 dev {device} congctl cubic")
 
 
 def start_outages(box_count: int, seed: int) -> None:

@@ -19,7 +19,7 @@ SYSTEMS = {
     "lomara": {"encoding": "native"},
     "lomara-int8": {"encoding": "int8"},
     "lomara-quantized": {"encoding": "quantized"},
-    "lomara-quantized-async": {"encoding": "quantized", "target_updates": 4},
+    "lomara-quantized-low": {"encoding": "quantized", "bits_per_parameter": 0.5},
     "flower": {},
     "nvflare": {},
     "nvflare-float16": {"quantization_type": "float16"},
