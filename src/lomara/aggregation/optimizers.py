@@ -118,8 +118,7 @@ def aggregate_round(
     Without `statistics`, the base of every update is `model`. With patch_bits, the result is
     rounded to `model` plus a patch of about that many bits for each parameter. work_scale
     multiplies the mean delta of every tensor but the integers and the statistics.
-    rounded to `model` plus a patch of about that many bits for each parameter. With has_keyframe,
-    the patch applies to the keyframe of `model`, and has the further bits that this lacks.
+    With has_keyframe, the patch applies to the keyframe of `model`, and has further bits for it.
     """
     if not 0 < total_weight < math.inf:
         raise ValueError(f"{total_weight=} must be positive and finite")
