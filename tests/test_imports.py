@@ -18,6 +18,7 @@ LAYERS = (
     "runtime",
     "security",
     "config",
+    "metrics",
     "transport",
     "core",
     "aggregation",

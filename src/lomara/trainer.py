@@ -105,7 +105,9 @@ class TrainResult:
 @dataclass
 class EvaluationResult:
     sample_count: int
-    scalars: Scalars
+    scalars: Scalars = field(default_factory=dict)
+    # Those of the task's `arrays`, which are summed over boxes. See lomara.metrics.
+    arrays: Mapping[str, object] = field(default_factory=dict)
 
 
 @dataclass

@@ -22,6 +22,7 @@ from differential.workload import (
     HELD_OUT_EVALUATORS,
     SCALAR_NAMES,
     SITES,
+    compute_arrays,
     compute_scalars,
     create_model,
     get_sample_count,
@@ -134,6 +135,19 @@ def compare_evaluations(record: RunRecord, task: str) -> Iterator[str]:
             yield f"version {number} has evaluation {evaluation}, the mean of no {count} boxes"
 
 
+def compare_arrays(record: RunRecord, task: str) -> Iterator[str]:
+    """They are the sums over exactly the boxes of the version's evaluation."""
+    for number, version in enumerate(record.tasks[task].versions):
+        boxes = find_evaluators(record, task, number) or ()
+        for site in {"", *(box.partition("-")[0] for box in boxes)}:
+            members = [box for box in boxes if box.startswith(site)]
+            terms = [compute_arrays(record.seed, task, box, version.tensors) for box in members]
+            for name in record.tasks[task].spec.get("arrays", ()):
+                actual = version.arrays.get(site, {}).get(name, 0)
+                if not np.allclose(actual, sum(x[name] for x in terms), rtol=SCALAR_TOLERANCE):
+                    yield f"array {name} of version {number} at {site or 'all sites'} differs"
+
+
 def compute_site_losses(record: RunRecord, task: str, number: int) -> dict[str, tuple[float, int]]:
     """Return the mean training loss and the sample count of each site that trained the version."""
     versions, results = record.tasks[task].versions, {}
@@ -187,5 +201,6 @@ TASK_COMPARISONS = (
     compare_tensors,
     compare_metrics,
     compare_evaluations,
+    compare_arrays,
     compare_best_version,
 )

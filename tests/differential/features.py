@@ -11,7 +11,7 @@ from typing import Any
 from differential.comparison import list_differences
 from differential.record import RunRecord
 from differential.run import Case
-from differential.workload import BOX_NAMES, SITES
+from differential.workload import ARRAY_SHAPES, BOX_NAMES, SITES
 from lomara.client import Client
 from lomara.deployment.local import LocalCluster
 
@@ -148,7 +148,7 @@ FACTORS = {
         "unevaluated": Feature(lambda record: count_evaluated_versions(record) == 0),
         "evaluated": Feature(
             lambda record: count_evaluated_versions(record) > 1,
-            keys={"evaluation_box_count": len(BOX_NAMES)},
+            keys={"evaluation_box_count": len(BOX_NAMES), "arrays": ARRAY_SHAPES},
         ),
     },
     "failover": {

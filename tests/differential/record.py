@@ -13,6 +13,7 @@ class VersionRecord:
     info: Json
     manifest: Json  # That of version 0 has no updates.
     tensors: Tensors
+    arrays: dict[str, Tensors]  # The sums of its evaluations by site, and overall under "".
 
 
 @dataclass

@@ -17,6 +17,7 @@ from support.waiting import wait_until
 from differential.record import Json, RunRecord, TaskRecord, VersionRecord
 from differential.trainer import find_last_start, get_marker_path
 from differential.workload import (
+    ARRAY_SHAPES,
     BOX_NAMES,
     HELD_OUT_EVALUATORS,
     HELD_OUT_SITES,
@@ -121,6 +122,7 @@ def _write_box_policy(directory: Path, marker_directory: Path) -> Path:
         options={"box": directory.name, "marker_directory": str(marker_directory)},
         trainers={"trainer": trainer},
         scalars=(*SCALAR_NAMES, "timings"),
+        arrays={"shapes": ARRAY_SHAPES},
     )
 
 
@@ -156,10 +158,15 @@ def _read_task(case: Case, client: Client, task: str) -> TaskRecord:
     spec, versions = case.create_spec(task), []
     expected_count = spec.get("evaluation_box_count", 0)
     wait_until(lambda: client.get_version(task).evaluation_count >= expected_count)
+    client.wait_for_task(task, timeout_seconds=60, poll_seconds=0.05)
     for info in client.list_versions(task):
         manifest = client.get_manifest(task, info.number) if info.number else {"updates": []}
         tensors = dict(client.pull_model(task, info.number).to_numpy())
-        versions.append(VersionRecord(*msgspec.to_builtins([info, manifest]), tensors))
+        arrays = {}
+        if "arrays" in spec:
+            pooled = client.get_arrays(task, info.number)
+            arrays = {site: dict(sums) for site, sums in {"": pooled, **pooled.sites}.items()}
+        versions.append(VersionRecord(*msgspec.to_builtins([info, manifest]), tensors, arrays))
     pending_leases = list(client.list_pending_leases(task).leases)
     return TaskRecord(spec, versions, pending_leases, client.get_version(task, "best").number)
 

@@ -62,6 +62,10 @@ def lose_evaluation(record):
     get_last_version(record).info["evaluation_count"] -= 1
 
 
+def change_array(record):
+    get_last_version(record).arrays["south"]["counts"][1, 7] += 1
+
+
 def worsen_best_version(record):
     task = record.tasks["second"]
     task.spec["evaluation_box_count"] = 0
@@ -78,6 +82,7 @@ PLANTED_ERRORS = {
     change_work_scale: "has work_scale",
     exchange_metrics: "has metrics",
     lose_evaluation: "has evaluation",
+    change_array: "array counts",
     worsen_best_version: "the best version",
 }
 

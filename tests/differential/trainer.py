@@ -3,7 +3,13 @@
 import time
 from pathlib import Path
 
-from differential.workload import compute_scalars, get_sample_count, get_work_fraction, train_tensor
+from differential.workload import (
+    compute_arrays,
+    compute_scalars,
+    get_sample_count,
+    get_work_fraction,
+    train_tensor,
+)
 from lomara.trainer import EvaluationResult, Model, TaskContext, TrainResult
 
 
@@ -33,4 +39,5 @@ def train(model: Model, context: TaskContext) -> TrainResult:
 
 def evaluate(model: Model, context: TaskContext) -> EvaluationResult:
     key = (context.config["seed"], context.task, context.data_options["box"], "held-out")
-    return EvaluationResult(get_sample_count(*key), compute_scalars(*key, model))
+    arrays = compute_arrays(*key[:-1], model)
+    return EvaluationResult(get_sample_count(*key), compute_scalars(*key, model), arrays)

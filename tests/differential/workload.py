@@ -8,6 +8,7 @@ SITES = {"north": ("north-0", "north-1", "north-2"), "south": ("south-0", "south
 BOX_NAMES = tuple(box for boxes in SITES.values() for box in boxes)
 HELD_OUT_SITES = {"east": ("east-0",)}  # Only some cases have them.
 HELD_OUT_EVALUATORS = (*SITES["south"], *HELD_OUT_SITES["east"])
+ARRAY_SHAPES = {"counts": [2, 50], "moments": [3]}
 SCALAR_NAMES = ("loss", "accuracy", "prevalence")
 
 Tensors = dict[str, np.ndarray]
@@ -65,4 +66,12 @@ def compute_scalars(seed: int, task: str, box: str, split: str, model: Tensors) 
     return {
         name: float(np.mean((values - generator.normal(1, 1, values.size)) ** 2))
         for name in SCALAR_NAMES
+    }
+
+
+def compute_arrays(seed: int, task: str, box: str, model: Tensors) -> Tensors:
+    generator = create_generator(seed, task, box, "arrays")
+    return {
+        "counts": generator.integers(0, 200, ARRAY_SHAPES["counts"]),
+        "moments": model["head.weight"][:3].astype(np.float64) * generator.standard_normal(3),
     }

@@ -342,6 +342,7 @@ class Lease:
             scalars = select_scalars(metrics.scalars, add_non_finite_markers(self.grant.scalars))
             evaluation = Evaluation(self.grant.lease, metrics.sample_count, scalars)
             evaluation.member_sample_counts = metrics.member_sample_counts
+            evaluation.arrays = metrics.arrays
             await self._context.send_evaluation(evaluation)
 
     def _get_bulk_addresses(self) -> list[str]:

@@ -4,6 +4,7 @@ from collections.abc import Awaitable, Callable, Collection, Sequence
 from dataclasses import dataclass, field
 from typing import Literal, NamedTuple, Protocol
 
+from lomara.protocol.arrays import ArrayValues
 from lomara.protocol.box import Grant, LeaseOutcome, Receipt, Rejection, Slices
 from lomara.protocol.clock import REAL_TIME_CLOCK
 
@@ -60,6 +61,7 @@ class HeldOutMetrics:
     sample_count: int
     scalars: ScalarsByTask
     member_sample_counts: dict[str, int] | None = None
+    arrays: ArrayValues | None = None  # As in an Evaluation.
 
 
 @dataclass(slots=True)

@@ -12,6 +12,7 @@ import typer
 from lomara.cli.options import JsonOption, ProfileOption, SiteOption
 from lomara.cli.output import (
     create_client,
+    describe_shapes,
     escape_controls,
     format_size,
     format_wall_time,
@@ -52,7 +53,7 @@ def list_bundles(profile: ProfileOption = None, as_json: JsonOption = False) -> 
         print_json(bundles)
         return
     print_table(
-        ("digest", "tenants", "pushed", "entry", "size", "tasks", "approved by"),
+        ("digest", "tenants", "pushed", "entry", "size", "arrays", "tasks", "approved by"),
         [
             (
                 bundle.digest,
@@ -60,6 +61,7 @@ def list_bundles(profile: ProfileOption = None, as_json: JsonOption = False) -> 
                 format_wall_time(bundle.wall_time),
                 bundle.entry,
                 format_size(bundle.size),
+                describe_shapes(bundle.arrays),
                 bundle.tasks,
                 bundle.approving_sites,
             )
@@ -115,9 +117,14 @@ def approve_bundle(
     as_json: JsonOption = False,
 ) -> None:
     """As a site's administrator, let the site's boxes fetch and run a bundle."""
-    (target := create_client(profile).get_site(site)).approve_bundle(digest)
+    client = create_client(profile)
+    (target := client.get_site(site)).approve_bundle(digest)
     result = {"site": target.name, "digest": digest, "is_approved": True}
-    print_result(as_json, result, f"Approved {digest} for {target.name}.")
+    message = f"Approved {digest} for {target.name}."
+    for bundle in client.bundles.list_bundles():
+        if bundle.digest == digest and bundle.arrays:
+            message += f" Its boxes may now send the arrays {describe_shapes(bundle.arrays)}."
+    print_result(as_json, result, message)
 
 
 @app.command("revoke")

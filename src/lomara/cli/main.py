@@ -32,6 +32,7 @@ from lomara.cli import (
     nodes,
     simulate,
     site,
+    statistics,
     status,
     task,
     trial,
@@ -65,6 +66,7 @@ app.command("simulate")(simulate.simulate_workload)
 app.command("verify")(verify.verify_history)
 app.command("status")(status.show_status)
 app.command("sites")(status.list_sites)
+app.command("datasets")(statistics.list_datasets)
 app.command("tenants")(usage.list_tenants)
 app.command("usage")(usage.show_usage)
 app.command("gateways")(gateway.list_gateways)

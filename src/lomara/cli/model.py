@@ -27,7 +27,7 @@ def _is_standard_output(path: Path) -> bool:
         return False
 
 
-def _parse_version(text: str) -> "VersionSelector":
+def parse_version(text: str) -> "VersionSelector":
     if text in ("latest", "best"):
         return cast("VersionSelector", text)
     if not text.isdecimal():
@@ -78,7 +78,7 @@ def pull_model(
 ) -> None:
     """Download a version as a safetensors file."""
     path = expand_path(output)
-    model = create_client(profile).pull_model(task, _parse_version(version))
+    model = create_client(profile).pull_model(task, parse_version(version))
     if path.is_dir() or output.endswith("/"):
         path /= f"{task}-{model.version}.safetensors"
     stream = sys.stdout
@@ -101,7 +101,7 @@ def pin_version(
     as_json: JsonOption = False,
 ) -> None:
     """Keep a version beyond retain_versions, until it is unpinned or its task is deleted."""
-    info = create_client(profile).pin_version(task, _parse_version(version))
+    info = create_client(profile).pin_version(task, parse_version(version))
     print_result(as_json, info, f"Pinned version {info.number} of {task}.")
 
 
@@ -113,7 +113,7 @@ def unpin_version(
     as_json: JsonOption = False,
 ) -> None:
     """Unpin a version. It is deleted unless it is recent or the best."""
-    info = create_client(profile).pin_version(task, _parse_version(version), pinned=False)
+    info = create_client(profile).pin_version(task, parse_version(version), pinned=False)
     print_result(as_json, info, f"Unpinned version {info.number} of {task}.")
 
 
@@ -139,7 +139,7 @@ def show_manifest(
     as_json: JsonOption = False,
 ) -> None:
     """List the updates in a version."""
-    manifest = create_client(profile).get_manifest(task, _parse_version(version))
+    manifest = create_client(profile).get_manifest(task, parse_version(version))
     if as_json:
         print_json(manifest)
         return

@@ -72,6 +72,10 @@ def describe_metrics(
     return texts
 
 
+def describe_shapes(shapes: Mapping[str, Sequence[int]]) -> str:
+    return " ".join(f"{name}[{','.join(map(str, shape))}]" for name, shape in shapes.items())
+
+
 def format_wall_time(wall_time: float | None) -> str:
     if wall_time is None:
         return "-"

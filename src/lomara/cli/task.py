@@ -20,6 +20,7 @@ from lomara.cli.output import (
     print_table,
     print_warning,
 )
+from lomara.cli.statistics import show_arrays
 from lomara.cli.task_recovery import recover_task
 from lomara.protocol.api import Outlook, SiteScalars, TaskDetail, VersionInfo
 from lomara.protocol.errors import LomaraError
@@ -43,12 +44,21 @@ def submit_tasks(
     as_json: JsonOption = False,
 ) -> None:
     """Submit tasks. Repeating a submission changes nothing."""
-    if len(files) % 2:
+    from lomara.client.specs import load_spec
+
+    has_no_model = (
+        len(files) == 1 and files[0].suffix == ".toml" and not load_spec(files[0]).needs_model
+    )
+    if len(files) % 2 and not has_no_model:
         raise LomaraError("invalid", f"expected a model file after the task file {files[-1]}")
     for path in files[::2]:
         if path.suffix == ".safetensors":
             raise LomaraError("invalid", f"expected a task file before the model file {path}")
-    responses = create_client(profile).submit_tasks(list(zip(files[::2], files[1::2], strict=True)))
+    client = create_client(profile)
+    if has_no_model:
+        responses = [client.submit_task(files[0])]
+    else:
+        responses = client.submit_tasks(list(zip(files[::2], files[1::2], strict=True)))
     for response in responses:
         outlook = (
             f" It can expect {describe_outlook(response.outlook)}." if response.outlook else ""
@@ -345,3 +355,6 @@ def split_tasks(
     client.split_family(family, partition)
     message = f"Split {family} into {' | '.join(groups)}."
     print_result(as_json, {"family": family, "groups": partition}, message)
+
+
+app.command("arrays")(show_arrays)

@@ -12,6 +12,7 @@ from typer.core import TyperCommand
 
 from lomara.cli.options import JsonOption
 from lomara.cli.output import format_size, format_value, print_fields, print_json, print_warning
+from lomara.cli.statistics import describe_values
 from lomara.protocol.errors import LomaraError
 
 if TYPE_CHECKING:
@@ -61,7 +62,9 @@ def _print_version(version: "TrialVersion") -> None:
 
 def try_task(
     task_file: Annotated[Path, typer.Argument(help="A TOML task file.")],
-    model_file: Annotated[Path, typer.Argument(help="Its initial model, as for `task submit`.")],
+    model_file: Annotated[
+        Path | None, typer.Argument(help="Its initial model, as for `task submit`.")
+    ] = None,
     data: Annotated[
         list[Path] | None,
         typer.Option(metavar="PATH...", help="Each path is the data_path of one box."),
@@ -93,9 +96,11 @@ def try_task(
     as_json: JsonOption = False,
 ) -> None:
     """Train a few versions on this machine, with full tracebacks and no cluster."""
+    import numpy as np
+
     from lomara.agent.site.policy import load_policy
     from lomara.cli.assignments import parse_assignments
-    from lomara.client.models import Model, encode_model
+    from lomara.client.models import Model, encode_initial_model
     from lomara.trial.run import Trial
     from lomara.trial.settings import TrialSettings
 
@@ -117,7 +122,9 @@ def try_task(
         is_sandboxed=sandbox,
         version_count=versions,
     )
-    trial = Trial(spec, encode_model(model_file), settings, lambda x: print(x, file=sys.stderr))
+    trial = Trial(
+        spec, encode_initial_model(spec, model_file), settings, lambda x: print(x, file=sys.stderr)
+    )
     report = asyncio.run(trial.run_rounds((lambda _: None) if as_json else _print_version))
     if output is not None:
         content = memoryview(trial.model.create_whole_model())
@@ -125,6 +132,9 @@ def try_task(
     if as_json:
         print_json(report)
         return
+    print_fields(
+        {name: describe_values(np.array(x)) for name, x in report.versions[-1].arrays.items()}
+    )
     if report.train_seconds is not None:
         sizes = (f"{name} {format_size(size)}" for name, size in report.update_bytes.items())
         print_fields(

@@ -5,8 +5,6 @@ import re
 import tempfile
 from pathlib import Path
 
-import tomli_w
-
 from lomara.client.session import Session, decode_reply
 from lomara.protocol import bundles, routes, site_api
 from lomara.protocol.errors import LomaraError
@@ -38,7 +36,7 @@ class Bundles:
             message = f"cannot read {error.filename or directory}: {error.strerror}"
             raise LomaraError("invalid", message) from error
         if entry is not None:
-            files[bundles.SETTINGS_FILE_NAME] = tomli_w.dumps({"entry": entry}).encode()
+            files = bundles.replace_entry(files, entry)
         route = routes.PUSH_BUNDLE
         return self._session.send(
             route.method,

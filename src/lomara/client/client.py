@@ -2,6 +2,7 @@
 
 import contextlib
 import logging
+import math
 import os
 import time
 from collections import Counter
@@ -16,7 +17,7 @@ from lomara.client.bundles import Bundles
 from lomara.client.session import Response, Session, decode_reply
 from lomara.client.sites import Site
 from lomara.client.specs import SpecSource, compare_specs, convert_changes, load_spec
-from lomara.protocol import api, routes, usage_api
+from lomara.protocol import api, routes, statistics_api, usage_api
 from lomara.protocol.clock import ClusterClock
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.gateway_api import GatewayStatus
@@ -28,6 +29,7 @@ from lomara.security.expiry import USER_REMEDY, list_expiry_warnings
 from lomara.security.profile import find_profile_directory, load_profile
 
 if TYPE_CHECKING:
+    from lomara.client.arrays import PooledArrays
     from lomara.client.models import Model, ModelSource
 
 logger = logging.getLogger(__name__)
@@ -86,6 +88,10 @@ class Client:
     def list_sites(self) -> list[api.SiteStatus]:
         return self.session.call(routes.LIST_SITES).sites
 
+    def list_datasets(self, tenant: str | None = None) -> list[statistics_api.DatasetOffer]:
+        """List what each site offers to `tenant`, by default to a member's own."""
+        return self.session.call(routes.LIST_DATASETS, statistics_api.DatasetQuery(tenant)).offers
+
     def list_gateways(self) -> list[GatewayStatus]:
         return self.session.call(routes.LIST_GATEWAYS).gateways
 
@@ -110,15 +116,18 @@ class Client:
         """Return the controls of a site, by default the site administrator's own."""
         return Site(self.session, self.profile.credentials.select_scope("site_admin", name, "site"))
 
-    def submit_task(self, spec: SpecSource, model: "ModelSource") -> api.SubmitResponse:
+    def submit_task(
+        self, spec: SpecSource, model: "ModelSource | None" = None
+    ) -> api.SubmitResponse:
         """Submit a spec, or a task file, with `model` as version 0.
 
         Submitting the same spec and model again succeeds and changes nothing.
         """
         # NumPy is imported on demand, so that the commands without tensors start quickly.
-        from lomara.client.models import encode_model
+        from lomara.client.models import encode_initial_model
 
-        spec, content = load_spec(spec), encode_model(model)
+        spec = load_spec(spec)
+        content = encode_initial_model(spec, model)
         route = routes.SUBMIT_TASK
         spec_line = msgspec.json.encode(convert_to_table(spec)) + b"\n"
         body: list[bytes | memoryview] = [spec_line, content]
@@ -243,6 +252,53 @@ class Client:
             versions += page
             if len(page) < query.limit:
                 return versions
+
+    def get_arrays(
+        self,
+        task: str,
+        version: VersionSelector = "latest",
+        *,
+        by_site: bool = True,
+        on_warning: Callable[[str], None] = logger.warning,
+    ) -> "PooledArrays":
+        """Get the sums of a retained version's arrays. on_warning is told which boxes they lack."""
+        from lomara.client.arrays import PooledArrays
+
+        query = statistics_api.ArrayQuery(by_site)
+        arrays = PooledArrays(
+            self.session.call(routes.GET_ARRAYS, query, task=task, version=version)
+        )
+        for warning in arrays.list_warnings():
+            on_warning(warning)
+        return arrays
+
+    def wait_for_task(
+        self,
+        task: str,
+        *,
+        timeout_seconds: float | None = None,
+        poll_seconds: float = 0.25,
+        on_warning: Callable[[str], None] = logger.warning,
+    ) -> api.TaskDetail:
+        """Like watch_task, but also wait for a finished task's last evaluations."""
+        deadline = time.monotonic() + (math.inf if timeout_seconds is None else timeout_seconds)
+        since = self.get_version(task).number
+        for _ in self.watch_task(
+            task,
+            since,
+            timeout_seconds=timeout_seconds,
+            poll_seconds=poll_seconds,
+            on_warning=on_warning,
+        ):
+            pass
+        while (detail := self.get_task(task)).status == "finished" and detail.is_evaluating:
+            if time.monotonic() > deadline:
+                raise TimeoutError(
+                    f"task {task!r} still lacks evaluations after {timeout_seconds=}; its errors "
+                    f"are {detail.error_counts}"
+                )
+            time.sleep(poll_seconds)
+        return detail
 
     def list_recent_versions(self, since_time: float | None = None) -> api.VersionList:
         """List each task's latest version, and those published since a cluster time."""

@@ -7,8 +7,11 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import TYPE_CHECKING
 
+import numpy as np
+
 from lomara.client.checkpoints import check_model_file, read_checkpoint
 from lomara.protocol.errors import LomaraError
+from lomara.protocol.tasks import TaskSpec
 from lomara.protocol.tensors import Array, parse_layout, view_tensors
 from lomara.protocol.tensors.arrays import create_state_dict, serialize_state_dict
 from lomara.protocol.tensors.naming import expand_tensors, read_naming
@@ -76,6 +79,16 @@ ModelSource = (
     | os.PathLike[str]
     | Model
 )
+
+
+def encode_initial_model(spec: TaskSpec, source: ModelSource | None) -> memoryview:
+    """A task that only describes the data gets a placeholder, unless it has a model."""
+    if source is None and spec.needs_model:
+        raise LomaraError(
+            "invalid",
+            f"task {spec.name!r} needs a model; only max_versions = 0 with [arrays] needs none",
+        )
+    return encode_model({"unused": np.zeros(1, np.float32)} if source is None else source)
 
 
 def encode_model(source: ModelSource) -> memoryview:

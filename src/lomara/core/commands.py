@@ -6,6 +6,7 @@ from lomara.core.cells.state import Medians, Quota, RoundCount
 from lomara.core.evaluations.state import VersionKey
 from lomara.core.state import AuditEntry, EnrolmentToken, Refusal
 from lomara.protocol.api import RevocationKind
+from lomara.protocol.arrays import ArrayShapes
 from lomara.protocol.identifiers import UNASSIGNED_TASK_ID
 from lomara.protocol.link import Report, RoundAggregated, SumStored, Tagged, WorkerInfo
 from lomara.protocol.site_api import SiteRules
@@ -279,6 +280,7 @@ class AddBundle(Tagged):
     archive: Blob
     file_count: int
     entry: str
+    arrays: ArrayShapes | None = None
 
 
 class DeleteBundle(Tagged):

@@ -2,6 +2,7 @@
 
 from msgspec import Struct
 
+from lomara.protocol.arrays import ArrayShapes
 from lomara.protocol.tasks import TaskSpec
 from lomara.protocol.values import Record
 
@@ -12,6 +13,7 @@ class Bundle(Struct):
     entry: str
     tenants: list[str]
     wall_time: float
+    arrays: ArrayShapes = {}
 
 
 class SiteUse(Record):

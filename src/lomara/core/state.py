@@ -10,6 +10,7 @@ from msgspec import Struct, field
 
 from lomara.core.cells.state import Peer, PendingSum, Quota, Reopening, RoundCount, SiteMove
 from lomara.core.evaluations.state import (
+    ArraySum,
     EvaluationRetry,
     OpenEvaluation,
     PanelPart,
@@ -450,6 +451,8 @@ class Version(Struct):
     site_metrics: dict[str, SiteMeans] = {}  # The parts of `metrics`. Deleted likewise.
     lost_rankings: tuple["Ranking", ...] = ()  # Those by which another version has proved better.
     has_earlier_evaluations: bool = False  # Counted or pending when the settings changed.
+    # Of the boxes in `evaluation`, by site and then name. Deleted with the model.
+    site_arrays: dict[str, dict[str, ArraySum]] = {}
 
 
 class VersionArchive(Record):

@@ -96,7 +96,7 @@ class GatewayContext(IngestContext):
             if isinstance(message, Resolve) and self.is_update_held(message.lease):
                 return
             if isinstance(message, Evaluation) and self.policy.min_sum_size > 1:
-                if not any(message.scalars.values()):
+                if not any(message.scalars.values()) and message.arrays is None:
                     return  # The release then counts as a failure.
                 self.evaluations.add_evaluation(message)
                 report = link.EvaluationHeld(message.lease)

@@ -23,6 +23,7 @@ logger = logging.getLogger(__name__)
 
 PEER_TIMEOUT_SECONDS = 3.0  # Real seconds.
 MAX_HELD_COUNT = 50_000  # Beyond it, the oldest is dropped.
+MAX_HELD_VALUE_COUNT = 8_000_000  # Likewise, for the values of their arrays.
 MAX_REQUEST_SIZE = 128  # Evaluations in one reply of another worker, whose header is limited.
 
 
@@ -32,17 +33,24 @@ class _Entry:
     mean_id: str | None = None  # The only mean that it may enter, once one has taken it.
 
 
+def _count_values(evaluation: Evaluation) -> int:
+    return sum(map(len, (evaluation.arrays or {}).values()))
+
+
 class HeldEvaluations:
     """Gives each evaluation to one mean only, however often that mean asks."""
 
     def __init__(self, min_sum_size: int) -> None:
         self.min_sum_size = min_sum_size
         self._entries: OrderedDict[str, _Entry] = OrderedDict()  # By lease ID.
+        self._value_count = 0
 
     def add_evaluation(self, evaluation: Evaluation) -> None:
-        self._entries.setdefault(evaluation.lease, _Entry(evaluation))
-        if len(self._entries) > MAX_HELD_COUNT:
-            self._entries.popitem(last=False)
+        if evaluation.lease not in self._entries:
+            self._entries[evaluation.lease] = _Entry(evaluation)
+            self._value_count += _count_values(evaluation)
+        while len(self._entries) > MAX_HELD_COUNT or self._value_count > MAX_HELD_VALUE_COUNT:
+            self._value_count -= _count_values(self._entries.popitem(last=False)[1].evaluation)
 
     def take_evaluations(self, request: TakeEvaluations) -> list[Evaluation]:
         if request.min_sum_size < self.min_sum_size:
@@ -90,7 +98,9 @@ class MeanReporter:
         except (OSError, LomaraError) as error:
             logger.warning("cannot collect the evaluations of task %s: %r", order.task, error)
             return
-        pooled = pool_evaluations(evaluations, order.max_sample_count, order.scalars, min_sum_size)
+        pooled = pool_evaluations(
+            evaluations, order.max_sample_count, order.scalars, min_sum_size, order.arrays
+        )
         self._send_report(EvaluationsPooled(order.task, order.version, pooled))
 
     async def _collect_evaluations(
@@ -105,9 +115,10 @@ class MeanReporter:
                 f"of each of at least {min_sum_size=} boxes",
             )
         mean_id, evaluations = compute_sum_id(lease_ids), []
+        batch_size = 1 if order.arrays else MAX_REQUEST_SIZE
         for address, group in order.leases.items():
-            for start in range(0, len(group), MAX_REQUEST_SIZE):
-                batch = group[start : start + MAX_REQUEST_SIZE]
+            for start in range(0, len(group), batch_size):
+                batch = group[start : start + batch_size]
                 request = TakeEvaluations(mean_id, min_sum_size, batch)
                 evaluations += await self._take_evaluations(address, request)
         return evaluations

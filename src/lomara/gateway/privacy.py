@@ -13,12 +13,14 @@ from statistics import median_low
 import numpy as np
 from msgspec.structs import replace
 
+from lomara.protocol.arrays import ArrayShapes, select_declared_arrays
 from lomara.protocol.box import Evaluation
 from lomara.protocol.limits import NormExcess, compute_sample_allowance
 from lomara.protocol.link import MemberWeight, Update
 from lomara.protocol.tasks import STANDARD_SCALARS
 from lomara.protocol.tensors import compute_digest
 from lomara.protocol.values import (
+    MAX_SCALAR_MAGNITUDE,
     get_non_finite_marker,
     parse_lease_id,
 )
@@ -170,6 +172,7 @@ def pool_evaluations(
     max_sample_count: int | None,
     names: Iterable[str],
     min_box_count: int,
+    shapes: ArrayShapes | None = None,
 ) -> list[Evaluation]:
     """Like pool_updates, for distinct boxes. Each keeps its markers of non-finite `names`."""
 
@@ -179,4 +182,17 @@ def pool_evaluations(
     pooled = _pool_scalars(
         [(x.scalars, partial(get_weight, x)) for x in evaluations], names, min_box_count
     )
-    return [replace(x, scalars=scalars) for x, scalars in zip(evaluations, pooled, strict=True)]
+    results = [
+        replace(evaluation, scalars=scalars, arrays={} if shapes else None)
+        for evaluation, scalars in zip(evaluations, pooled, strict=True)
+    ]
+    reported = [select_declared_arrays(x.arrays, shapes or {}) for x in evaluations]
+    for name in shapes or ():
+        indexes = [index for index, arrays in enumerate(reported) if name in arrays]
+        if len(indexes) >= min_box_count:
+            total = np.sum([reported[index][name] for index in indexes], axis=0)
+            values = total.clip(-MAX_SCALAR_MAGNITUDE, MAX_SCALAR_MAGNITUDE).tolist()
+            for index in indexes:
+                own_values = values if index == indexes[0] else []
+                results[index].arrays = {**(results[index].arrays or {}), name: own_values}
+    return results

@@ -127,6 +127,7 @@ class Controller:
         self._deadlines = DeadlineTracker(state)
         observer = ObserverPair(ObserverPair(self.scheduler_guard, self.credits), self._deadlines)
         self._context = Context(state, observer)
+        self.box_table = self._context.box_table
         self._commands: list[Command] = []
         self._granted: list[Lease] = []
         self._directory: Directory | None = None

@@ -126,6 +126,7 @@ def _create_terms(state: ClusterState, lease: Lease) -> LeaseTerms:
         member_scalars={x.name: list_scalars([x]) for x in specs} if len(specs) > 1 else None,
         patches=list_lease_patches(state, get_lease_jobs(state, lease)[0], lease),
         frozen=_find_lease_frozen(state, lease),
+        arrays=spec.arrays or None,
         max_sample_counts=limits if len(set(limits)) > 1 else (),
     )
 

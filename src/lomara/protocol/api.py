@@ -363,6 +363,7 @@ class TaskDetail(TaskSummary):
     changes: list[TaskChange] = []  # The latest ones that `spec` includes.
     pending_changes: list[TaskChange] = []
     best_version: int | None = None
+    is_evaluating: bool = False  # Some version awaits a box that has not failed repeatedly.
     undecided_versions: list[int] = []  # Retained, because they may yet prove better.
     panel_site_counts: dict[str, int] = {}  # The boxes that evaluate its versions, by site.
     privacy: PrivacyStatus | None = None

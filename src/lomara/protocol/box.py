@@ -8,6 +8,7 @@ from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
+from lomara.protocol.arrays import DEFAULT_MIN_COUNT, ApprovedShapes, ArrayShapes, ArrayValues
 from lomara.protocol.errors import ErrorCode
 from lomara.protocol.quantization import Quantization
 from lomara.protocol.resources import GpuCount, MemoryMb, Resources
@@ -53,6 +54,7 @@ CLIPPING_FEATURE = "clipping"
 TENSOR_ORDER_FEATURE = "tensor_order"
 QUANTIZED_FEATURE = "quantized"
 FROZEN_TENSORS_FEATURE = "frozen_tensors"
+ARRAYS_FEATURE = "arrays"  # Such a box also declares which metrics its policy allows.
 EXTENSION_FEATURE = "extension"  # The box may send Extend.
 # No task needs it. A box without it gets no Grant with `follows`.
 QUEUED_GRANTS_FEATURE = "queued_grants"
@@ -111,6 +113,10 @@ class Capacity(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=Tr
     def resources(self) -> Resources:
         return Resources(self.memory_mb, self.gpus)
 
+    # What its policy allows, for a researcher's information. The box itself enforces it.
+    scalars: Names | None = None  # None: loss and accuracy.
+    arrays: ApprovedShapes = ()  # Besides those that an approved bundle declares.
+    min_array_count: PositiveInt = DEFAULT_MIN_COUNT
     # Only the cluster sets it, once a task has named the site. The other sites' boxes stay equal.
     site: Name | None = None
 
@@ -176,6 +182,9 @@ class Evaluation(Message, tag="evaluation", forbid_unknown_fields=True, omit_def
     sample_count: PositiveInt
     scalars: TaskScalars
     member_sample_counts: MemberSampleCounts | None = None
+    # Only for a grant with `arrays`, and then even if empty. In a gateway's min_sum_size mean, one
+    # evaluation has an array's sum, and the others that it includes have no values.
+    arrays: ArrayValues | None = None
 
     def get_sample_count(self, task: str) -> int:
         return (self.member_sample_counts or {}).get(task, self.sample_count)
@@ -269,6 +278,7 @@ class Grant(Message, tag="grant"):
     patches: tuple[GrantedPatch, ...] | None = None
     quantization: Quantization | None = None  # With the `quantized` encoding.
     frozen: GrantedFrozen | None = None
+    arrays: ArrayShapes | None = None  # Those that an evaluation may have.
     follows: str | None = None  # It is queued, and starts when this lease is released as uploaded.
     start_timeout_seconds: float = 0.0  # From receipt of a queued grant to its latest start.
     # The lease is elastic: its work may change within these, and its update is normalized for it.

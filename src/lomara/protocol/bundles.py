@@ -15,8 +15,10 @@ from collections.abc import Mapping
 from pathlib import PurePosixPath
 from typing import Annotated, Literal
 
+import tomli_w
 from msgspec import Meta, Struct
 
+from lomara.protocol.arrays import ArrayShapes
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.validation import convert_table
 
@@ -39,6 +41,7 @@ class BundleSettings(Struct, forbid_unknown_fields=True):
     """bundle.toml, which is optional."""
 
     entry: Entry = "trainer"
+    arrays: ArrayShapes = {}  # A site's approval of the bundle lets these leave its boxes.
     format_version: Literal[1] = 1
 
 
@@ -101,11 +104,21 @@ def unpack_verified_bundle(archive: bytes, expected_digest: str) -> dict[str, by
 
 
 def read_entry(files: BundleFiles) -> str:
+    return read_settings(files).entry
+
+
+def replace_entry(files: BundleFiles, entry: str) -> dict[str, bytes]:
+    arrays = read_settings(files).arrays
+    table = {"entry": entry, "arrays": arrays} if arrays else {"entry": entry}
+    return {**files, SETTINGS_FILE_NAME: tomli_w.dumps(table).encode()}
+
+
+def read_settings(files: BundleFiles) -> BundleSettings:
     try:
         table = tomllib.loads(files.get(SETTINGS_FILE_NAME, b"").decode("utf-8-sig"))
     except (ValueError, RecursionError) as error:
         raise LomaraError("invalid", f"{SETTINGS_FILE_NAME}: invalid TOML: {error}") from error
-    return convert_table(table, BundleSettings, SETTINGS_FILE_NAME).entry
+    return convert_table(table, BundleSettings, SETTINGS_FILE_NAME)
 
 
 def _validate_member(member: zipfile.ZipInfo, is_repeated: bool) -> None:

@@ -4,6 +4,7 @@ from collections.abc import Sequence
 from itertools import product
 
 from lomara.protocol.box import (
+    ARRAYS_FEATURE,
     CLIPPING_FEATURE,
     CONFIG_LISTS_FEATURE,
     FROZEN_TENSORS_FEATURE,
@@ -65,6 +66,8 @@ def find_unmet_condition(capacity: Capacity, spec: TaskSpec) -> str | None:
         return "their agent is too old for `tensor_order`"
     if spec.encoding == "quantized" and QUANTIZED_FEATURE not in capacity.features:
         return 'their agent is too old for encoding = "quantized"'
+    if spec.arrays and ARRAYS_FEATURE not in capacity.features:
+        return "their agent is too old for [arrays]"
     if spec.frozen_tensors and FROZEN_TENSORS_FEATURE not in capacity.features:
         return "their agent is too old for `frozen_tensors`"
     if spec.gpus > capacity.gpus:

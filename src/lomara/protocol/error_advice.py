@@ -8,6 +8,8 @@ TENSOR_ORDER_ERROR = "tensor_order"
 INVALID_TENSOR_ORDER_ERROR = "invalid_tensor_order"
 TENSOR_NAMES_ERROR = "tensor_names"
 FROZEN_TENSOR_ERROR = "frozen_tensor_changed"
+ARRAY_SHAPE_ERROR = "array_shape"
+ARRAY_VALUES_ERROR = "array_values"
 # What a private task and an earlier release's agent report instead of TENSOR_ORDER_ERROR, and what
 # NumPy and PyTorch raise if a position that was taken from the keys has another shape.
 _UNSPECIFIC_ERRORS = ("trainer_failed", "LomaraError", "ValueError", "RuntimeError")
@@ -31,6 +33,10 @@ def list_error_advice(
         FROZEN_TENSOR_ERROR: "the trainer changed a tensor that `frozen_tensors` matches; set its "
         "requires_grad to False and keep its BatchNorm layers in eval mode, or submit a task "
         "whose patterns leave it out",
+        ARRAY_SHAPE_ERROR: "an array of `evaluate` has another shape than the task's [arrays] "
+        "declares; `lomara try` names it",
+        ARRAY_VALUES_ERROR: "an array of `evaluate` has NaN, infinity or values that are no real "
+        "numbers; omit missing values from its sums, as lomara.metrics does",
         "no_evaluation": "the trainer has no `evaluate`, or it returns no scalar that the task "
         "and the site's policy allow; correct that, or set evaluation_box_count=0",
         "timeout": "`evaluate` outlasted its lease; if it does not hang, raise round_seconds",

@@ -11,6 +11,7 @@ from typing import Annotated
 
 from msgspec import Meta, field
 
+from lomara.protocol.arrays import ArrayShapes
 from lomara.protocol.box import (
     Evaluation,
     Extend,
@@ -365,6 +366,7 @@ class LeaseTerms(Record):
     patches: tuple[VersionPatch, ...] | None = None
     quantization: Quantization | None = None
     frozen: FrozenBlob | None = None
+    arrays: ArrayShapes | None = None  # For its evaluation leases.
 
 
 class LeaseOrder(Record):
@@ -466,6 +468,7 @@ class PoolEvaluations(Tagged):
     scalars: tuple[str, ...]
     max_sample_count: int | None
     min_sum_size: int  # The greatest of the site's gateways.
+    arrays: ArrayShapes | None = None
 
 
 class RoundDeadline(Record):

@@ -25,6 +25,7 @@ FIXED_KEYS = (
     "merge_tenants",
     "variance_tensors",
     "frozen_tensors",
+    "arrays",
 )
 
 

@@ -4,7 +4,15 @@ from dataclasses import dataclass
 from typing import Generic, Literal, TypeVar
 from urllib.parse import quote
 
-from lomara.protocol import api, cell_api, gateway_api, recovery_api, site_api, usage_api
+from lomara.protocol import (
+    api,
+    cell_api,
+    gateway_api,
+    recovery_api,
+    site_api,
+    statistics_api,
+    usage_api,
+)
 from lomara.protocol.tasks import TaskSpec
 
 ResponseT_co = TypeVar("ResponseT_co", covariant=True)
@@ -61,6 +69,10 @@ GET_STATUS = Route(
 LIST_SITES = Route(
     "list_sites", "GET", "/v1/sites", USERS, api.SiteList,
     "List each site's boxes and participation.")
+LIST_DATASETS = Route(
+    "list_datasets", "GET", "/v1/datasets", TASK_READERS, statistics_api.DatasetList,
+    "List the datasets that a tenant may use, with each site's boxes and terms.",
+    statistics_api.DatasetQuery)
 LIST_GATEWAYS = Route(
     "list_gateways", "GET", "/v1/gateways", MONITORS | SITE_ADMINS, gateway_api.GatewayList,
     "List the gateways, or those of a site administrator's site.")
@@ -139,6 +151,10 @@ LIST_VERSIONS = Route(
 GET_VERSION = Route(
     "get_version", "GET", "/v1/tasks/{task}/versions/{version}", TASK_READERS, api.VersionInfo,
     "Get a version by number, `latest` or `best`. The read is linearizable on every coordinator.")
+GET_ARRAYS = Route(
+    "get_arrays", "GET", "/v1/tasks/{task}/versions/{version}/arrays", RESEARCHERS,
+    statistics_api.VersionArrays, "Get the sums of the arrays of a retained version's evaluations.",
+    statistics_api.ArrayQuery)
 PIN_VERSION = Route(
     "pin_version", "PUT", "/v1/tasks/{task}/versions/{version}/pin", RESEARCHERS, api.VersionInfo,
     "Keep a version beyond retain_versions, or stop doing so.", api.PinRequest)

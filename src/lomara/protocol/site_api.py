@@ -4,6 +4,7 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
+from lomara.protocol.arrays import ArrayShapes
 from lomara.protocol.tasks import TaskSpec
 from lomara.protocol.values import Name
 
@@ -84,6 +85,7 @@ class BundleInfo(Struct):
     wall_time: float  # Of the first push.
     tasks: list[str] = []  # Those that name it now.
     approving_sites: list[str] = []
+    arrays: ArrayShapes = {}  # An approval lets these leave the site's boxes.
 
 
 class BundleList(Struct):

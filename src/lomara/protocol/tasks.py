@@ -9,6 +9,7 @@ from typing import Annotated, Literal
 
 from msgspec import Meta, Struct, field
 
+from lomara.protocol.arrays import MAX_VALUE_COUNT, ArrayShapes, count_values
 from lomara.protocol.limits import DEFAULT_MAX_NORM_RATIO
 from lomara.protocol.resources import GpuCount, MemoryMb, Resources
 from lomara.protocol.site_selection import SiteSelection, is_exclusion, validate_selection
@@ -118,6 +119,7 @@ class TaskSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     sites: SiteSelection | None = None  # Where it trains. None: at every site.
     evaluation_sites: SiteSelection | None = None  # None: as `sites`.
     min_sites: PositiveInt = 1  # The least number of distinct sites in a version.
+    arrays: ArrayShapes = {}  # Those that `evaluate` may return, which are summed.
 
     def __post_init__(self) -> None:
         if self.bits_per_parameter is not None and self.encoding != "quantized":
@@ -136,6 +138,7 @@ class TaskSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
                 "evaluation_box_count of at least 1, and no merge_family"
             )
         self._check_sites()
+        self._check_arrays()
         if self.best_metric not in (None, *STANDARD_SCALARS, *self.scalars):
             raise ValueError("key `best_metric`: expected loss, accuracy or a name in `scalars`")
         if self.best_metric not in (None, *STANDARD_SCALARS) and self.best_mode is None:
@@ -156,6 +159,19 @@ class TaskSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
                 f"key `min_sites`: expected at most the {len(set(self.sites))} of `sites`, "
                 f"got {self.min_sites}"
             )
+
+    def _check_arrays(self) -> None:
+        if self.arrays and self.privacy:
+            raise ValueError("key `arrays`: a task with [privacy] publishes nothing without noise")
+        if self.arrays and not self.evaluation_box_count:
+            raise ValueError("key `arrays`: expected only with an evaluation_box_count")
+        if (count := count_values(self.arrays)) > MAX_VALUE_COUNT:
+            raise ValueError(f"key `arrays`: expected up to {MAX_VALUE_COUNT} values, got {count}")
+
+    @property
+    def needs_model(self) -> bool:
+        """A task that only sums arrays may describe the data, and have no model."""
+        return self.max_versions != 0 or not self.arrays
 
     def get_site_selection(self, *, is_evaluation: bool = False) -> SiteSelection | None:
         if is_evaluation or self.max_versions == 0:

@@ -2,6 +2,7 @@
 
 from functools import lru_cache
 
+from lomara.protocol.box import Capacity
 from lomara.protocol.values import Record
 from lomara.scheduling.division import ClusterPlanner, FleetSample, SampledFleet, sample_fleet
 from lomara.scheduling.fleet import Fleet
@@ -43,6 +44,14 @@ class ClusterFleet:
     def set_boxes(self, cell: int, boxes: KnownBoxes) -> None:
         self._cells[cell] = boxes
         self._snapshots.clear()
+
+    def list_capacities(self) -> list[Capacity]:
+        """Return those of the other cells' sampled boxes."""
+        samples = {cell: boxes.known for cell, boxes in self._cells.items()}
+        if not samples:
+            return []
+        (fleet := SampledFleet()).set_samples(samples)
+        return fleet.take_snapshot().groups
 
     def add_other_cells(self, own: FleetSnapshot, *, include_offline: bool) -> FleetSnapshot:
         previous, combined = self._snapshots.get(include_offline, (None, own))

@@ -7,6 +7,7 @@ class TrialVersion(Struct):
     number: int
     metrics: dict[str, float] = {}  # From training, as in a VersionInfo.
     evaluation: dict[str, float] = {}
+    arrays: dict[str, object] = {}  # The sums over the boxes, as nested lists.
     non_finite_names: list[str] = []  # Of the scalars that a mean omits on some box.
 
 

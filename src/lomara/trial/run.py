@@ -1,13 +1,14 @@
 """Synchronous rounds in which each box trains in turn, so that its timing is undisturbed."""
 
 import contextlib
+import math
 import tempfile
 from collections.abc import Callable, Sequence
 from itertools import count
 from pathlib import Path
 from statistics import fmean, median
 
-import tomli_w
+import numpy as np
 
 from lomara.agent.work import HeldOutMetrics, Update, WorkError, WorkResult
 from lomara.client.bundles import read_directory
@@ -49,6 +50,7 @@ class Trial:
         self._scalar_names = () if spec.privacy else (*STANDARD_SCALARS, *spec.scalars)
         self._trainer_id = TRAINER_NAME
         self._sequences = count(1)
+        self._min_sample_count = math.inf  # Of any evaluation.
         self._stack = contextlib.AsyncExitStack()
         self._opened_boxes: list[TrialBox] = []
 
@@ -85,8 +87,7 @@ class Trial:
         if self._settings.is_sandboxed and boxes:
             trainer = self._settings.find_trainer(self._spec)
             files = read_directory(Path(trainer.directory))
-            if trainer.entry != bundles.read_entry(files):
-                files[bundles.SETTINGS_FILE_NAME] = tomli_w.dumps({"entry": trainer.entry}).encode()
+            files = bundles.replace_entry(files, trainer.entry)
             digest = bundles.compute_bundle_digest(bundles.pack_bundle(files))
             self._trainer_id = f"{BUNDLE_PREFIX}{digest}"
             for box in boxes:
@@ -111,7 +112,12 @@ class Trial:
 
     async def _evaluate_version(self, version: TrialVersion, boxes: list[TrialBox]) -> None:
         results = [(await self._run_lease(box, train=False)).metrics for box in boxes]
-        version.evaluation = self._average_scalars(version, list(filter(None, results)))
+        reports = list(filter(None, results))
+        version.evaluation = self._average_scalars(version, reports)
+        self._min_sample_count = min(self._min_sample_count, *(x.sample_count for x in reports))
+        for name, shape in self._spec.arrays.items():
+            if terms := [x.arrays[name] for x in reports if x.arrays and name in x.arrays]:
+                version.arrays[name] = np.sum(terms, axis=0).reshape(shape).tolist()
 
     def _average_scalars(
         self, version: TrialVersion, reports: Sequence[Update | HeldOutMetrics]
@@ -175,6 +181,7 @@ class Trial:
             tensor_orders=list_tensor_orders([spec]),
             quantization=model.quantization if train else None,
             frozen=model.frozen,
+            arrays=None if train else spec.arrays,
         )
 
     def _create_report(self, versions: list[TrialVersion], boxes: list[TrialBox]) -> TrialReport:
@@ -193,12 +200,20 @@ class Trial:
         self, versions: list[TrialVersion], train_seconds: float | None
     ) -> list[str]:
         spec, settings, warnings = self._spec, self._settings, []
-        reported = {name for x in versions for name in (*x.metrics, *x.evaluation)}
+        reported = {name for x in versions for name in (*x.metrics, *x.evaluation, *x.arrays)}
         if names := [name for name in settings.list_withheld_names(spec) if name in reported]:
             subject = "the given policy" if settings.site_policy else "a site's default policy"
             warnings.append(f"{subject} would withhold {', '.join(names)}")
         if names := [name for name in spec.scalars if name not in reported]:
             warnings.append(f"the trainer returned no finite {', '.join(names)} of `scalars`")
+        if names := [name for name in spec.arrays if name not in reported]:
+            warnings.append(f"`evaluate` returned no {', '.join(names)} of [arrays]")
+        min_count = settings.get_array_policy().min_count
+        if spec.arrays and self._min_sample_count < min_count:
+            warnings.append(
+                f"a box evaluated {self._min_sample_count} samples, and would withhold its arrays "
+                f"under {min_count=}"
+            )
         ranked = [x.evaluation if spec.evaluation_box_count else x.metrics for x in versions]
         if spec.best_metric and not any(spec.best_metric in means for means in ranked):
             function = "evaluate" if spec.evaluation_box_count else "train"

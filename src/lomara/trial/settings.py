@@ -8,6 +8,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from lomara.agent.site.policy import (
+    ArrayPolicy,
     BundlePolicy,
     CapacityPolicy,
     DatasetPolicy,
@@ -42,13 +43,19 @@ class TrialSettings:
             return installed[spec.trainer]
         if not self.code_directory.is_dir():
             raise LomaraError("invalid", f"{self.code_directory} is not a directory")
-        path = self.code_directory / SETTINGS_FILE_NAME
-        bundle = load_toml(path, BundleSettings) if path.exists() else BundleSettings()
+        bundle = self._load_bundle_settings()
         table = {
             "entry": self.entry or bundle.entry,
             "directory": str(self.code_directory.resolve()),
         }
         return convert_table(table, TrainerPolicy, "--entry")
+
+    def _load_bundle_settings(self) -> BundleSettings:
+        path = self.code_directory / SETTINGS_FILE_NAME
+        return load_toml(path, BundleSettings) if path.exists() else BundleSettings()
+
+    def get_array_policy(self) -> ArrayPolicy:
+        return self.site_policy.arrays if self.site_policy else ArrayPolicy()
 
     def create_box_policy(self, spec: TaskSpec, data_path: Path | None, directory: Path) -> Policy:
         """It allows everything that the task declares."""
@@ -69,6 +76,7 @@ class TrialSettings:
             datasets={spec.dataset: dataset},
             trainers={TRAINER_NAME: self.find_trainer(spec)},
             scalars=(*STANDARD_SCALARS, *spec.scalars),
+            arrays=ArrayPolicy(shapes=spec.arrays, min_count=1),
             state_directory=str(directory),
         )
         if not self.is_sandboxed:
@@ -79,4 +87,10 @@ class TrialSettings:
     def list_withheld_names(self, spec: TaskSpec) -> list[str]:
         """Return the task's metrics that site_policy, or else a default policy, would withhold."""
         allowed_names = self.site_policy.scalars if self.site_policy else STANDARD_SCALARS
-        return [name for name in (*STANDARD_SCALARS, *spec.scalars) if name not in allowed_names]
+        approved = [*self.get_array_policy().shapes.items()]
+        if not (self.site_policy and spec.trainer in self.site_policy.trainers):
+            approved += self._load_bundle_settings().arrays.items()
+        names = [name for name in (*STANDARD_SCALARS, *spec.scalars) if name not in allowed_names]
+        return names + [
+            name for name, shape in spec.arrays.items() if (name, shape) not in approved
+        ]

@@ -9,11 +9,13 @@ from functools import partial
 from pathlib import Path
 from typing import Annotated, Literal
 
-from msgspec import Meta, Struct, to_builtins
+from msgspec import Meta, Struct, field, to_builtins
 from msgspec.structs import replace
 
 from lomara.agent.site.devices import DEVICES_VARIABLE, list_inherited_devices
+from lomara.protocol.arrays import DEFAULT_MIN_COUNT, Shape
 from lomara.protocol.box import (
+    ARRAYS_FEATURE,
     CLIPPING_FEATURE,
     CONFIG_LISTS_FEATURE,
     ELASTIC_FEATURE,
@@ -33,7 +35,7 @@ from lomara.protocol.bundles import Entry
 from lomara.protocol.eligibility import get_bundle_key
 from lomara.protocol.resources import GpuCount, MemoryMb
 from lomara.protocol.tasks import STANDARD_SCALARS, TrainerConfig
-from lomara.protocol.values import BundleDigest, Name, NonNegativeInt, PositiveFloat
+from lomara.protocol.values import BundleDigest, Name, NonNegativeInt, PositiveFloat, PositiveInt
 from lomara.runtime.paths import expand_key_path
 from lomara.runtime.toml import load_toml
 from lomara.transport.proxies import parse_proxy
@@ -118,6 +120,12 @@ class BundlePolicy(_Table):
         return None if self.digests is None else tuple(map(get_bundle_key, self.digests))
 
 
+class ArrayPolicy(_Table):
+    # Any trainer may send these. An approved bundle may also send those of its bundle.toml.
+    shapes: Annotated[dict[Name, Shape], Meta(max_length=256)] = {}
+    min_count: PositiveInt = DEFAULT_MIN_COUNT  # An evaluation of fewer samples sends no array.
+
+
 class Policy(_Table):
     tenants: Names | Literal["all"]
     capacity: CapacityPolicy
@@ -125,6 +133,7 @@ class Policy(_Table):
     trainers: Annotated[dict[Name, TrainerPolicy], Meta(max_length=256)] = {}
     bundles: BundlePolicy | None = None
     scalars: Names = (*STANDARD_SCALARS, AFFINITY_SCALAR, TIMINGS_SCALAR)
+    arrays: ArrayPolicy = field(default_factory=ArrayPolicy)
     privacy: PrivacyRules | None = None
     state_directory: str = "lomara-agent"
     cache_mb: NonNegativeInt = 10_000  # Of the models that are kept to save later downloads.
@@ -167,6 +176,7 @@ class Policy(_Table):
             self.require_gateway,
             encode_settings(self.datasets.get(grant.dataset)),
             self._select_bundle_rules(grant) if grant.bundle else self.trainers.get(grant.trainer),
+            *([self.arrays] if grant.arrays else []),
         )
 
     def compute_rules_digest(self, grant: Grant) -> str:
@@ -197,6 +207,7 @@ class Policy(_Table):
 
     def get_capacity(self) -> Capacity:
         suspended_count = self.capacity.max_suspended_leases
+        scalars = tuple(x for x in self.scalars if x not in (AFFINITY_SCALAR, TIMINGS_SCALAR))
         return Capacity(
             slot_count=self.capacity.slot_count,
             compute_units=self.capacity.compute_units,
@@ -211,7 +222,11 @@ class Policy(_Table):
             borrows_uplink=self.capacity.borrow_uplink,
             memory_mb=self.capacity.memory_mb,
             gpus=len(self.capacity.list_gpus() or ()),
+            scalars=None if scalars == STANDARD_SCALARS else scalars,
+            arrays=tuple(self.arrays.shapes.items()),
+            min_array_count=self.arrays.min_count,
             features=(
+                ARRAYS_FEATURE,
                 CONFIG_LISTS_FEATURE,
                 CLIPPING_FEATURE,
                 TENSOR_ORDER_FEATURE,

@@ -10,6 +10,7 @@ from dataclasses import dataclass, replace
 from typing import TypeVar
 
 from lomara.agent.lease import add_non_finite_markers, select_scalars
+from lomara.agent.site.arrays import list_approved_shapes, select_arrays
 from lomara.agent.site.devices import DeviceAllocator
 from lomara.agent.site.frozen import get_frozen_path
 from lomara.agent.site.policy import AFFINITY_SCALAR, TIMINGS_SCALAR, Policy
@@ -191,6 +192,7 @@ class TrainerWork:
             grant.lease, tuple(grant.members), grant.gpus, self._policy.capacity.list_gpus()
         )
         program = replace(program, visible_devices=self._devices.visible_devices)
+        self._shapes = list_approved_shapes(grant, self._policy.arrays, program.trainer.directory)
         self.process = await self._pool.acquire_process(
             program, grant.compute_units, frozenset(grant.tenants)
         )
@@ -235,7 +237,9 @@ class TrainerWork:
         if summary.sample_count == 0:
             raise WorkError("evaluate.no_samples")
         scalars = self._select_scalars(summary.scalars)
-        return HeldOutMetrics(summary.sample_count, scalars, self._select_sample_counts(summary))
+        arrays = select_arrays(self._grant, summary, self._shapes, self._policy.arrays.min_count)
+        counts = self._select_sample_counts(summary)
+        return HeldOutMetrics(summary.sample_count, scalars, counts, arrays)
 
     async def _run_trainer(self, train: bool) -> WorkReply:
         return await self._run_step(self.process.execute_request(self._create_request(train)))
@@ -277,6 +281,7 @@ class TrainerWork:
             data_path=dataset.path,
             data_options=dataset.options,
             scalar_names=self._scalar_names,
+            array_shapes=grant.arrays or {},
             encoding=grant.encoding,
             quantization=grant.quantization,
             work_fraction=grant.work_fraction,

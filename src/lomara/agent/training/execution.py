@@ -15,6 +15,7 @@ from typing import TypeVar
 import msgspec
 import numpy as np
 
+from lomara.agent.training.arrays import convert_arrays
 from lomara.agent.training.frozen import FrozenTensors
 from lomara.agent.training.loading import Trainer, is_forked_child
 from lomara.agent.training.local_work import WorkMeter, attach_meter
@@ -29,6 +30,7 @@ from lomara.agent.training.naming import arrange_tensors, convert_trained_model,
 from lomara.agent.training.output import check_trained_model, write_update
 from lomara.agent.work import WorkError
 from lomara.grouping.affinity import measure_cosine_affinity
+from lomara.protocol.arrays import ArrayValues
 from lomara.protocol.error_advice import TENSOR_ORDER_ERROR
 from lomara.protocol.tensors import (
     Array,
@@ -153,18 +155,23 @@ class Execution:
         if (evaluate := self._trainer.evaluate) is None:
             return None
         scalars: dict[str, Scalars] = {}
+        arrays: ArrayValues = {}
 
         def evaluate_member(context: TaskContext) -> int:
             if (result := evaluate(self._load_models()[context.task], context)) is None:
                 return 0
             count = _convert_count(_require_type(result, EvaluationResult).sample_count)
             scalars[context.task] = self._copy_scalars(context.task, result)
+            if count:
+                arrays.update(convert_arrays(result.arrays, self._request.array_shapes))
             return count
 
         counts = self._run_members(evaluate_member)
         if not scalars:
             return None
-        return EvaluationSummary(max(counts.values()), self._select_scalars(scalars), counts)
+        return EvaluationSummary(
+            max(counts.values()), self._select_scalars(scalars), counts, arrays
+        )
 
     def _copy_scalars(self, task: str, result: TrainResult | EvaluationResult) -> Scalars:
         """The trainer may reuse the dictionary, or a tensor in it, for the next member."""

@@ -38,6 +38,10 @@ def _guard_function(function: Callable[..., Any]) -> Callable[..., Any]:
     return call_function
 
 
+def _refuse_training(model: Model, context: TaskContext) -> TrainResult:
+    raise NotImplementedError("the trainer has only `evaluate`; its tasks need max_versions = 0")
+
+
 def load_trainer(entry: str) -> Trainer:
     """Import `module` or `module:name`. A class is instantiated without arguments."""
     target = _guard_function(pkgutil.resolve_name)(entry)
@@ -48,6 +52,8 @@ def load_trainer(entry: str) -> Trainer:
 
         target = adapt_flower_client(target)
     train = getattr(target, "train", target)
+    if not callable(train) and hasattr(target, "evaluate"):
+        train = _refuse_training
     if not callable(train):
         raise TypeError(
             f"{entry} is a {type(target).__name__} without `train`; expected a function, a class "

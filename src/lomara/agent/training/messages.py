@@ -3,6 +3,7 @@
 from msgspec import Struct
 
 from lomara.agent.training.sources import Signature
+from lomara.protocol.arrays import ArrayShapes, ArrayValues
 from lomara.protocol.quantization import Quantization
 from lomara.protocol.tasks import Encoding, Member, TensorOrders, TrainerConfig
 from lomara.protocol.values import (
@@ -38,6 +39,7 @@ class WorkRequest(Struct, kw_only=True):
     measure_affinity: bool
     buffer_tensors: tuple[str, ...]
     tensor_orders: TensorOrders = {}
+    array_shapes: ArrayShapes = {}  # As the task declares them.
     quantization: Quantization | None = None
     frozen_path: str | None = None  # The tensors for which the model has placeholders.
     watched_directory: str | None = None  # See WorkReply.has_changed_files.
@@ -60,6 +62,7 @@ class EvaluationSummary(Struct):
     sample_count: NonNegativeInt
     scalars: TaskScalars
     member_sample_counts: MemberSampleCounts = {}
+    arrays: ArrayValues = {}
 
 
 class WorkReply(Struct):

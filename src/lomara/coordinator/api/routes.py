@@ -32,6 +32,7 @@ from lomara.coordinator.api.operations import credentials as credential_operatio
 from lomara.coordinator.api.operations import gateways as gateway_operations
 from lomara.coordinator.api.operations import recovery as recovery_operations
 from lomara.coordinator.api.operations import sites as site_operations
+from lomara.coordinator.api.operations import statistics as statistics_operations
 from lomara.coordinator.api.operations import tasks as task_operations
 from lomara.coordinator.api.operations import usage as usage_operations
 from lomara.coordinator.api.operations import versions as version_operations
@@ -70,6 +71,7 @@ _QUERIES = (
     *gateway_operations.QUERIES,
     *recovery_operations.QUERIES,
     *site_operations.QUERIES,
+    *statistics_operations.QUERIES,
     *task_operations.QUERIES,
     *usage_operations.QUERIES,
     *version_operations.QUERIES,

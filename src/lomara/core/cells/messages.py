@@ -6,7 +6,7 @@ encoding would differ between replicas.
 
 from lomara.core.cells.state import Medians, Quota, Reopening, SiteMove
 from lomara.core.commands import EnrolBox, SetDraining, SetRevoked, SetSiteRules, SetWeight
-from lomara.core.evaluations.state import PanelPart, ReservedMean
+from lomara.core.evaluations.state import ArraySum, PanelPart, ReservedMean
 from lomara.core.state import (
     Box,
     BoxResult,
@@ -155,6 +155,7 @@ class ResultsCommitted(Tagged):
     version: int
     results: dict[str, BoxResult]  # By box name.
     has_site_mean: bool
+    arrays: dict[str, ArraySum] | None = None  # The sums over `results`.
 
 
 class BlobsReleased(Tagged):

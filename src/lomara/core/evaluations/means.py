@@ -154,6 +154,7 @@ def _send_order(
         leases=leases,
         scalars=(*STANDARD_SCALARS, *spec.scalars),
         max_sample_count=spec.max_sample_count,
+        arrays=spec.arrays or None,
         min_sum_size=state.gateway_sites[collector.site],
     )
     context.orders[collector.name].append(order)

@@ -5,6 +5,7 @@ from collections.abc import Collection
 
 from lomara.core.cells.messages import ResultsCommitted
 from lomara.core.context import Context
+from lomara.core.evaluations.arrays import UNNAMED_SITE, add_sums, create_sums
 from lomara.core.evaluations.strata import (
     find_evaluators,
     get_panel_size,
@@ -149,7 +150,9 @@ def create_results(
     for box, evaluation in zip(boxes, evaluations, strict=True):
         sample_count = evaluation.get_sample_count(spec.name)
         scalars = select_declared_scalars(spec, evaluation.scalars.get(spec.name, {}))
-        if box is None or not (scalars and sample_count):
+        # A box that withholds its arrays has still answered.
+        has_answer = scalars or (spec.arrays and evaluation.arrays is not None)
+        if box is None or not (has_answer and sample_count):
             continue
         weight = min(sample_count, spec.max_sample_count or sample_count)
         results[box.name] = BoxResult(float(weight), scalars, panel.revision, pool, box.site)
@@ -165,7 +168,8 @@ def create_results(
         return None
     # Each evaluation of a pool has the mean of all of them.
     has_site_mean = all(allows_site_mean(box) for box in boxes if box)
-    return ResultsCommitted((spec.name, task.id), version.number, results, has_site_mean)
+    arrays = create_sums(spec, evaluations) or None
+    return ResultsCommitted((spec.name, task.id), version.number, results, has_site_mean, arrays)
 
 
 def add_results(
@@ -181,6 +185,11 @@ def add_results(
         # Another cell committed it before it learned of a change. No mean mixes two revisions.
         is_published &= not version.evaluation_count
         version.has_earlier_evaluations |= is_published
+    is_new = version.results.keys().isdisjoint(committed.results)
+    if committed.arrays and is_published and is_new and state.is_root:
+        site = next(iter(committed.results.values())).site
+        site = site if committed.has_site_mean else UNNAMED_SITE
+        version.site_arrays[site] = add_sums([version.site_arrays.get(site, {}), committed.arrays])
     for name, result in committed.results.items():
         if is_published and name not in version.results:
             version.evaluation_count += 1

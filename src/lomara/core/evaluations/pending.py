@@ -4,6 +4,7 @@ A review derives this from the panels and the committed results. Whatever loses 
 review finds it missing, and its evaluation is leased again.
 """
 
+from collections.abc import Iterator
 from functools import cache, partial
 
 from lomara.core.cells.panels import divide_panel, send_panel_part
@@ -162,21 +163,35 @@ def list_undecided_numbers(state: ClusterState, task: Task) -> list[int]:
     if task.spec.best_metric is None:
         return []
     panel, ranking = task.panel, get_ranking(task.spec)
-    numbers = set(panel.candidate_numbers)
+    awaited = _iterate_awaited_versions(state, task)
+    numbers = {version.number for version in awaited if ranking not in version.lost_rankings}
+    return sorted(numbers.union(panel.candidate_numbers).difference(panel.candidate_numbers[:1]))
+
+
+def is_evaluation_awaited(state: ClusterState, task: Task) -> bool:
+    """Whether some version may get a further result from the present panel."""
+    if not task.spec.evaluation_box_count:
+        return False
+    latest_number = task.versions[-1].number
+    is_unopened = any(
+        x.latest_number < latest_number for x in task.panel.parts.values() if x.members
+    )
+    return is_unopened or next(_iterate_awaited_versions(state, task), None) is not None
+
+
+def _iterate_awaited_versions(state: ClusterState, task: Task) -> Iterator[Version]:
     for number in task.open_evaluations:
         version = get_version(task, number)
-        is_awaited = panel.awaits_paused_site or _list_awaited_boxes(state, task, version)
-        if is_awaited and ranking not in version.lost_rankings:
-            numbers.add(number)
-    for part in panel.parts.values():
+        if task.panel.awaits_paused_site or _list_awaited_boxes(state, task, version):
+            yield version
+    for part in task.panel.parts.values():
         for number in part.open_numbers:
             remote = task.find_version(number)
-            if remote is None or remote.model_id is None or ranking in remote.lost_rankings:
+            if remote is None or remote.model_id is None:
                 continue
             missing_boxes = set(list_missing_boxes(state, task, remote)) & part.members.keys()
             if part.awaits_paused_site or missing_boxes - part.failing_members.keys():
-                numbers.add(number)
-    return sorted(numbers.difference(panel.candidate_numbers[:1]))
+                yield remote
 
 
 def _open_required_versions(state: ClusterState, task: Task) -> set[int]:

@@ -11,6 +11,15 @@ MAX_FAILURE_COUNT = 3
 MAX_ATTEMPT_COUNT = 10
 
 
+class ArraySum(Record):
+    """The sum of one array over several boxes."""
+
+    content: bytes  # The values, in row-major order.
+    dtype: str  # Of NumPy.
+    box_count: int
+    sample_count: int
+
+
 class PendingEvaluation(Record):
     """An evaluation that one box may be leased."""
 

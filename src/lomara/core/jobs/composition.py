@@ -73,6 +73,8 @@ def combine_specs(specs: Sequence[TaskSpec]) -> TaskSpec:
         max_sample_count=_get_least_limit(spec.max_sample_count for spec in specs),
         max_norm_ratio=min(spec.max_norm_ratio for spec in specs),
         merge_size=max(spec.merge_size for spec in specs),
+        # An evaluation has one member, and so that member's arrays.
+        arrays=specs[0].arrays if len(specs) == 1 else {},
         # It only selects boxes that implement the key. A grant has each member's own order.
         tensor_order=next((spec.tensor_order for spec in specs if spec.tensor_order), None),
     )

@@ -61,7 +61,7 @@ def add_bundle(context: Context, command: AddBundle) -> None:
         )
     blob_id = _add_archive(state, command.archive)
     state.bundles[digest] = Bundle(
-        blob_id, command.file_count, command.entry, [tenant], state.wall_time
+        blob_id, command.file_count, command.entry, [tenant], state.wall_time, command.arrays or {}
     )
 
 

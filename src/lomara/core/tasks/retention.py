@@ -84,7 +84,7 @@ def release_version(context: Context, version: Version) -> None:
     release_blob(context, version.manifest_id)
     version.model_id = version.manifest_id = None
     version.site_evaluations, version.lost_rankings = {}, ()
-    version.reserved_means = []
+    version.reserved_means, version.site_arrays = [], {}
     _delete_results(version)
 
 

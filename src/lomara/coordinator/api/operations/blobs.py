@@ -13,6 +13,7 @@ from lomara.coordinator.api.site_selection import (
     list_site_warnings,
     omit_unnamed_sites,
 )
+from lomara.coordinator.api.withheld_metrics import check_stored_arrays, list_withheld_metrics
 from lomara.core.blobs import get_blob
 from lomara.core.commands import SubmitTask
 from lomara.core.jobs.families import find_joinable_job
@@ -166,10 +167,12 @@ def submit_task(call: Call) -> Change:
     scheduler, cluster = call.controller.scheduler, call.controller.cells.cluster_fleet
     sizes = estimate_job_sizes(spec, [command.info], model.size)
     check_site_names(call.state, spec)
+    check_stored_arrays(call.state, spec)
     warnings = list_site_warnings(call.state, spec)
     warnings += check_feasibility(scheduler, omit_unnamed_sites(call.state, spec), *sizes, cluster)
     if obstacle := None if warnings else _find_family_obstacle(call, command):
         warnings.append(obstacle.description)
+    warnings += list_withheld_metrics(call, spec)
     warnings += describe_misplaced_keys(spec.config)
     warnings += command.info.warnings
     warnings += advise_encoding(scheduler, spec, command.info, model.size, cluster)

@@ -36,7 +36,13 @@ def list_bundles(call: Call) -> site_api.BundleList:
         if tenants := _list_tenants(call, bundle):
             size = state.blobs[bundle.blob_id].size
             bundles[digest] = site_api.BundleInfo(
-                digest, size, bundle.file_count, bundle.entry, tenants, bundle.wall_time
+                digest,
+                size,
+                bundle.file_count,
+                bundle.entry,
+                tenants,
+                bundle.wall_time,
+                arrays=bundle.arrays,
             )
     for task in call.list_tasks():
         if task.spec.bundle in bundles:
@@ -68,6 +74,7 @@ def push_bundle(call: Call) -> Change:
         command.entry,
         [command.tenant],
         existing.wall_time if existing else call.state.wall_time,
+        arrays=command.arrays or {},
     )
     return Change(
         [command], command.digest, f"tenant={command.tenant}", info, is_response_stored=True

@@ -17,6 +17,7 @@ from lomara.coordinator.api.site_selection import (
     omit_unnamed_sites,
 )
 from lomara.coordinator.api.stalls import describe_stall
+from lomara.coordinator.api.withheld_metrics import check_stored_arrays, list_withheld_metrics
 from lomara.coordinator.cells.task_counts import (
     TaskLoad,
     add_task_counts,
@@ -25,7 +26,7 @@ from lomara.coordinator.cells.task_counts import (
 )
 from lomara.core.commands import ChangeTask, SetWeight, SplitJob, TaskAction, UpdateTask
 from lomara.core.evaluations.panels import count_panel_boxes
-from lomara.core.evaluations.pending import list_undecided_numbers
+from lomara.core.evaluations.pending import is_evaluation_awaited, list_undecided_numbers
 from lomara.core.jobs.demand import get_open_version, is_waiting_for_members
 from lomara.core.jobs.families import find_affinity, find_rejoinable_job
 from lomara.core.jobs.members import count_member_boxes
@@ -165,6 +166,7 @@ def get_task(call: Call) -> api.TaskDetail:
         changes=task.changes,
         pending_changes=task.pending_changes,
         best_version=best.number if (best := find_best_version(task)) else None,
+        is_evaluating=is_evaluation_awaited(call.state, task),
         undecided_versions=list_undecided_numbers(call.state, task),
         panel_site_counts=count_panel_boxes(call.state, task),
         privacy=_describe_privacy(task),
@@ -215,6 +217,7 @@ def update_task(call: Call) -> Change:
     scheduler, cluster = call.controller.scheduler, call.controller.cells.cluster_fleet
     sizes = job.download_bytes, estimate_upload_bytes(job, plan.spec)
     check_site_names(call.state, plan.spec)
+    check_stored_arrays(call.state, plan.spec)
     checked_spec = omit_unnamed_sites(call.state, plan.spec)
     warnings = list_site_warnings(call.state, plan.spec)
     warnings += check_feasibility(scheduler, checked_spec, *sizes, cluster)
@@ -223,6 +226,8 @@ def update_task(call: Call) -> Change:
     obstacle = find_merged_obstacle(scheduler, specs, *sizes, cluster)
     if obstacle and not warnings:
         warnings.append(obstacle.description)
+    if request.changes.keys() & {"scalars", "best_metric", "sites", "evaluation_sites", "bundle"}:
+        warnings += list_withheld_metrics(call, plan.spec)
     warnings += describe_misplaced_keys(
         key for key in plan.spec.config if key not in task.spec.config
     )

@@ -1,0 +1,84 @@
+"""Operations on datasets, and on the arrays of evaluations."""
+
+from collections import Counter
+from operator import attrgetter
+
+import msgspec
+
+from lomara.coordinator.api.calls import Call, Query
+from lomara.coordinator.api.operations.versions import select_version
+from lomara.core.boxes.site_rules import get_declared_capacity
+from lomara.core.evaluations.arrays import add_sums, decode_values
+from lomara.core.evaluations.state import ArraySum
+from lomara.core.tasks.retention import get_retained_version
+from lomara.protocol import statistics_api as api
+from lomara.protocol.box import ARRAYS_FEATURE, Capacity
+from lomara.protocol.tasks import STANDARD_SCALARS
+
+
+def _describe_offer(dataset: str, site: str, capacity: Capacity) -> api.DatasetOffer:
+    scalars = STANDARD_SCALARS if capacity.scalars is None else capacity.scalars
+    return api.DatasetOffer(
+        dataset=dataset,
+        site=site,
+        trainers=sorted(capacity.trainers),
+        runs_bundles=capacity.bundles != (),
+        scalars=sorted(scalars) if ARRAYS_FEATURE in capacity.features else None,
+        arrays=dict(sorted(capacity.arrays)),
+        min_array_count=capacity.min_array_count,
+        privacy=capacity.privacy,
+    )
+
+
+def list_datasets(call: Call) -> api.DatasetList:
+    tenant = call.decode_body(api.DatasetQuery).tenant
+    if call.identity.role == "member":
+        call.check_tenant(tenant := tenant or call.identity.scope)
+    columns, revoked = call.controller.box_table.get_columns(), call.state.revoked
+    revoked_boxes, rows = set(revoked["box"]), columns.rows
+    # The boxes of one site and class differ only in their link rates, so one stands for them all.
+    keys = rows["site_index"] * len(columns.class_indexes) + rows["class_index"]
+    for name in revoked_boxes & columns.row_indexes.keys():
+        keys[columns.row_indexes[name]] = -1
+    box_counts = Counter(keys.tolist())
+    available_counts = Counter(keys[rows["is_online"] & ~rows["is_paused"]].tolist())
+    offers: dict[bytes, api.DatasetOffer] = {}
+    for key, box in dict(zip(keys.tolist(), columns.boxes, strict=True)).items():
+        capacity = get_declared_capacity(box)
+        is_allowed = tenant is None or capacity.tenants is None or tenant in capacity.tenants
+        if key >= 0 and is_allowed and box.site not in revoked["site"]:
+            for dataset in set(capacity.datasets):
+                offer = _describe_offer(dataset, box.site, capacity)
+                offer = offers.setdefault(msgspec.json.encode(offer), offer)
+                offer.box_count += box_counts[key]
+                offer.available_count += available_counts[key]
+    items = list(offers.values())
+    for answer in call.decode_cell_answers(api.DatasetList):
+        items += answer.offers
+    return api.DatasetList(sorted(items, key=attrgetter("dataset", "site")))
+
+
+def _describe_sums(box_count: int, sums: dict[str, ArraySum]) -> api.ArraySums:
+    arrays = {
+        name: api.SummedArray(decode_values(item).tolist(), item.box_count, item.sample_count)
+        for name, item in sums.items()
+    }
+    return api.ArraySums(box_count, arrays)
+
+
+def get_arrays(call: Call) -> api.VersionArrays:
+    task, by_site = call.get_task(), call.decode_body(api.ArrayQuery).by_site
+    spec = task.spec
+    version = get_retained_version(task, select_version(task, call.parameters["version"]).number)
+    sites = {
+        site: _describe_sums(means.report_count, version.site_arrays.get(site, {}))
+        for site, means in sorted(version.site_evaluations.items())
+        if by_site
+    }
+    total = _describe_sums(version.evaluation_count, add_sums(version.site_arrays.values()))
+    return api.VersionArrays(
+        spec.name, version.number, spec.arrays, spec.evaluation_box_count, total, sites
+    )
+
+
+QUERIES: tuple[Query, ...] = (list_datasets, get_arrays)

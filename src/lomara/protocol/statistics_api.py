@@ -1,0 +1,54 @@
+"""The HTTP API's datasets, and the sums of a version's arrays."""
+
+from msgspec import Struct
+
+from lomara.protocol.arrays import ArrayShapes
+from lomara.protocol.box import PrivacyRules
+from lomara.protocol.values import Name
+
+
+class DatasetQuery(Struct, forbid_unknown_fields=True):
+    tenant: Name | None = None  # None: a member's own, and otherwise any.
+
+
+class DatasetOffer(Struct):
+    """Boxes of one site that offer a dataset on the same terms."""
+
+    dataset: str
+    site: str
+    trainers: list[str]
+    runs_bundles: bool  # Those that the site approves.
+    scalars: list[str] | None  # Those that its policy allows. None: its agent does not say.
+    arrays: ArrayShapes  # Besides those of approved bundles.
+    min_array_count: int
+    privacy: PrivacyRules | None
+    box_count: int = 0
+    available_count: int = 0  # Online, and at a site that is neither paused nor outside its hours.
+
+
+class DatasetList(Struct):
+    offers: list[DatasetOffer]
+
+
+class ArrayQuery(Struct, forbid_unknown_fields=True):
+    by_site: bool = True
+
+
+class SummedArray(Struct):
+    values: list[float]  # In row-major order.
+    box_count: int  # Of the boxes that sent it.
+    sample_count: int
+
+
+class ArraySums(Struct):
+    box_count: int  # Of the boxes that have evaluated the version, with or without arrays.
+    arrays: dict[str, SummedArray]  # Those that any of them sent.
+
+
+class VersionArrays(Struct):
+    task: str
+    version: int
+    shapes: ArrayShapes
+    evaluation_box_count: int  # The task's key.
+    total: ArraySums
+    sites: dict[str, ArraySums]  # Without the sites whose min_boxes forbids results of their own.

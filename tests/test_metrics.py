@@ -1,0 +1,77 @@
+"""Pooled statistics equal those of scikit-learn and NumPy on the concatenated samples."""
+
+import numpy as np
+import pytest
+from sklearn import metrics as reference
+
+from lomara import metrics
+
+
+def create_sites(seed):
+    """Their scores are shifted against each other, so a mean of their AUROCs is too high."""
+    generator, sites = np.random.default_rng(seed), []
+    for count, shift in ((300, -2), (40, 0), (900, 1.5)):
+        labels = generator.integers(0, 2, count)
+        sites.append((labels, 1 / (1 + np.exp(-generator.normal(labels + shift)))))
+    return sites, *map(np.concatenate, zip(*sites, strict=True))
+
+
+@pytest.mark.parametrize("bin_count", [5, 1000])
+@pytest.mark.parametrize("seed", range(3))
+def test_pooled_auroc_is_within_its_binning_error(seed, bin_count):
+    sites, labels, scores = create_sites(seed)
+
+    counts = sum(metrics.count_scores(*site, bin_count) for site in sites)
+
+    auroc, bins = metrics.compute_auroc(counts), np.floor(scores * bin_count)
+    assert auroc.value == pytest.approx(reference.roc_auc_score(labels, bins))
+    assert abs(auroc.value - reference.roc_auc_score(labels, scores)) <= auroc.binning_error
+    assert auroc.binning_error < 1 / bin_count
+    assert reference.auc(*metrics.compute_roc_curve(counts)[:2]) == pytest.approx(auroc.value)
+    pairs = (np.sign(bins[labels == 1, None] - bins[labels == 0]) + 1) / 2
+    variance = sum(x.var(ddof=1) / len(x) for x in (pairs.mean(0), pairs.mean(1)))
+    assert auroc.standard_error == pytest.approx(variance**0.5)
+
+
+def test_auroc_of_one_class_is_not_a_number():
+    assert np.isnan(metrics.compute_auroc(metrics.count_scores([1, 1], [0.0, 1.0])).value)
+
+
+def test_class_metrics_equal_the_reference():
+    labels, predictions = np.random.default_rng(0).integers(0, 3, (2, 200))
+
+    confusion = metrics.count_confusion(labels, predictions, 3)
+
+    result = metrics.compute_class_metrics(confusion)
+    expected = reference.precision_recall_fscore_support(labels, predictions)[:3]
+    assert (confusion == reference.confusion_matrix(labels, predictions)).all()
+    assert np.allclose([result.precision, result.sensitivity, result.f1], expected)
+    assert result.specificity[0] == reference.recall_score(labels != 0, predictions != 0)
+
+
+def test_moments_and_histograms_omit_missing_values():
+    table = np.array([[60, 1.5], [np.nan, 2.5], [71, 9], [40, np.nan], [85, 3]])
+
+    moments = metrics.compute_moments(sum(map(metrics.sum_moments, (table[:2], table[2:]))))
+
+    assert moments.count.tolist() == [4, 4]
+    assert moments.mean == pytest.approx(np.nanmean(table, 0))
+    assert moments.standard_deviation == pytest.approx(np.nanstd(table, 0, ddof=1))
+    assert metrics.count_histogram(table[:, 0], [50, 60, 80]).tolist() == [1, 0, 2, 1]
+
+
+@pytest.mark.parametrize(
+    ("function", "arguments", "expected"),
+    [
+        (metrics.count_scores, ([0, 1], [-2.0, 3.0]), "apply a sigmoid"),
+        (metrics.count_scores, ([0, 1], [0.5, np.nan]), "probabilities has nan"),
+        (metrics.count_scores, ([1, 2], [0.1, 0.2]), "labels has 2.0"),
+        (metrics.count_scores, ([0, 1], [[0.9, 0.1], [0.2, 0.8]]), "2 labels and 4 predictions"),
+        (metrics.count_confusion, ([0], [0.7], 2), "predictions has 0.7"),
+        (metrics.count_histogram, ([1], [3, 2]), "increasing"),
+        (metrics.compute_auroc, ([1, 2, 3],), r"expected \[2, bins\]"),
+    ],
+)
+def test_wrong_input_is_refused(function, arguments, expected):
+    with pytest.raises(ValueError, match=expected):
+        function(*arguments)
