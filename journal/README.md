@@ -10,6 +10,7 @@ A file describes the commit that it names, and [the docs](../docs/architecture.m
 - [The consensus store](consensus-store.md)
 - [etcd's releases](etcd-versions.md)
 - [Log format 4: a frozen replay instead of versioned rules](log-format-4.md)
+- [Versions and rolling upgrades](versions.md)
 - [The log keeps commands, not effects](effect-log.md)
 - [Task IDs and history IDs](identity.md)
 - [Cancelling a stalled membership change](membership-lock.md)

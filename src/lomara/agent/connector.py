@@ -25,6 +25,8 @@ from lomara.protocol.duplicates import STANDBY_HEADER
 from lomara.protocol.errors import RETRYABLE_CODES, LomaraError
 from lomara.protocol.gateways import split_gateway_address
 from lomara.protocol.routes import GET_ENDPOINTS, Route
+from lomara.protocol.versions import VERSION_HEADER
+from lomara.runtime.version import get_version
 from lomara.security.credentials import describe_tls_error
 from lomara.transport.box_client import BoxTransferClient
 from lomara.transport.dialer import open_stream
@@ -161,7 +163,7 @@ class Connector:
     async def open_control_connection(
         self, address: str, timeout_seconds: float, *, is_standby: bool = False
     ) -> ControlConnection:
-        headers = {STANDBY_HEADER: "1"} if is_standby else {}
+        headers = {VERSION_HEADER: get_version()} | ({STANDBY_HEADER: "1"} if is_standby else {})
         ssl_context = None if self._insecure else self.ssl_context
         async with self._control_limiter.hold_permit(), asyncio.timeout(timeout_seconds):
             stream = await open_stream(

@@ -52,6 +52,7 @@ from lomara.protocol.link import (
     WelcomeBox,
 )
 from lomara.protocol.values import parse_lease_id
+from lomara.protocol.versions import VERSION_HEADER, filter_version
 from lomara.transport.channels import Channel, Multiplexer, is_channel_message
 from lomara.transport.inline import (
     MAX_MESSAGE_BYTES,
@@ -93,6 +94,7 @@ class _Connection:
         "socket",
         "timeout_seconds",
         "token_count",
+        "version",
     )
 
     def __init__(
@@ -108,6 +110,7 @@ class _Connection:
         self.id = connection_id
         self.peer = peer
         self.is_standby = STANDBY_HEADER in request.headers
+        self.version = filter_version(request.headers.get(VERSION_HEADER, ""))
         self.last_message_time = now  # On the responsive clock.
         self.timeout_seconds = HELLO_TIMEOUT_SECONDS
         self.token_count: float = MESSAGE_BURST_COUNT
@@ -421,7 +424,7 @@ class ControlService:
         identity = connection.peer.identity
         serial = identity.serial if identity and identity.role == "box" else ""
         self._context.link.send_report(
-            BoxJoined(connection.id, hello, serial, connection.is_standby)
+            BoxJoined(connection.id, hello, serial, connection.is_standby, connection.version)
         )
 
     def remove_connection(self, connection: _Connection) -> None:

@@ -33,6 +33,7 @@ from lomara.protocol.cells import ROOT_CELL
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.health import WorkerHealth
 from lomara.runtime.process import run_process
+from lomara.runtime.version import get_version
 from lomara.security.expiry import read_expiry_time
 from lomara.storage.blob_service import BlobService
 from lomara.storage.spool import Spool
@@ -63,6 +64,7 @@ def _describe_worker(config: NodeConfig, index: int) -> link.WorkerInfo:
         spool_bytes=0,
         certificate_expiry_time=read_expiry_time(config.credentials.certificate_path),
         shared_address=config.get_shared_address(spec),
+        version=get_version(),
     )
 
 

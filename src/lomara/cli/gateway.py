@@ -37,7 +37,7 @@ def list_gateways(profile: ProfileOption = None, as_json: JsonOption = False) ->
         print_json(gateways)
         return
     print_table(
-        ("site", "gateway", "workers", "boxes", "load", "spool in use", "min_sum_size"),
+        ("site", "gateway", "workers", "boxes", "load", "spool in use", "min_sum_size", "version"),
         [
             (
                 gateway.site,
@@ -47,6 +47,7 @@ def list_gateways(profile: ProfileOption = None, as_json: JsonOption = False) ->
                 f"{gateway.load:.0%}",
                 f"{format_size(gateway.reserved_bytes)} of {format_size(gateway.spool_bytes)}",
                 gateway.min_sum_size or "",
+                gateway.version,
             )
             for gateway in gateways
         ],

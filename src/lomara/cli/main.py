@@ -43,6 +43,7 @@ from lomara.cli import (
 from lomara.cli.options import RootGroup
 from lomara.cli.output import escape_controls
 from lomara.protocol.errors import LomaraError
+from lomara.runtime.version import get_version
 
 _SERVER_MODULES = frozenset(
     {"google_crc32c", "highspy", "opendp", "prometheus_client", "psutil", "rattler", "scipy"}
@@ -94,9 +95,7 @@ app.add_typer(bench_app, name="bench")
 
 def _print_version(is_requested: bool) -> None:
     if is_requested:
-        from importlib import metadata
-
-        print(f"lomara {metadata.version('lomara')}")
+        print(f"lomara {get_version()}")
         raise typer.Exit
 
 

@@ -1,5 +1,6 @@
 """`lomara site`."""
 
+from collections import Counter
 from typing import Annotated
 
 import typer
@@ -13,6 +14,7 @@ from lomara.cli.output import (
     print_result,
     print_table,
 )
+from lomara.cli.versions import describe_version_counts
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.site_api import SiteTask
 
@@ -63,8 +65,9 @@ def list_boxes(
         return
     has_resources = any(box.memory_mb or box.gpus for box in boxes)
     sizes = ("slots", *("memory_mb", "gpus") * has_resources)
+    offers = ("datasets", "trainers", "bundles")
     print_table(
-        ("box", "state", "offline since", *sizes, "datasets", "trainers", "bundles", "running"),
+        ("box", "state", "offline since", *sizes, *offers, "running", "version"),
         [
             (
                 box.name,
@@ -76,10 +79,13 @@ def list_boxes(
                 box.trainers,
                 "yes" if box.runs_bundles else "no",
                 box.running_tasks,
+                box.version,
             )
             for box in boxes
         ],
     )
+    if version_counts := Counter(box.version for box in boxes if box.version):
+        print(f"\nVersions: {describe_version_counts(version_counts)}")
 
 
 @app.command("tasks")

@@ -1,5 +1,7 @@
 """`lomara status` and `lomara sites`."""
 
+from collections import Counter
+
 import typer
 
 from lomara.cli.cells import print_cell_table
@@ -12,6 +14,7 @@ from lomara.cli.output import (
     print_table,
     print_warning,
 )
+from lomara.cli.versions import describe_version_counts
 from lomara.cli.zones import describe_zones, print_zone_table
 from lomara.protocol.api import ClusterStatus
 
@@ -34,13 +37,14 @@ def _print_status(status: ClusterStatus) -> None:
             "boxes": f"{status.online_box_count} online of {status.box_count}",
             "tasks": f"{status.task_count}, with {status.lease_count} running leases",
             "blobs": f"{status.blob_count}, {_describe_copies(status)}",
+            **_describe_versions(status),
             **({"zones": describe_zones(status)} if status.zones else {}),
             **({"servers": _describe_servers(status)} if status.workers else {}),
         }
     )
     print()
     print_table(
-        ("node", "role", "workers", "boxes", "blobs", "stored"),
+        ("node", "role", "workers", "boxes", "blobs", "stored", "version"),
         [
             (
                 node.name,
@@ -51,6 +55,7 @@ def _print_status(status: ClusterStatus) -> None:
                 else None,
                 node.blob_count,
                 format_size(node.blob_bytes),
+                node.version,
             )
             for node in status.nodes
         ],
@@ -71,6 +76,17 @@ def _print_status(status: ClusterStatus) -> None:
             )
     for advice in status.advice:
         print_warning(advice)
+
+
+def _describe_versions(status: ClusterStatus) -> dict[str, object]:
+    node_counts = Counter(node.version for node in status.nodes if node.version)
+    fields: dict[str, object] = {
+        "cluster version": status.cluster_version,
+        "node versions": describe_version_counts(node_counts),
+        "gateway versions": describe_version_counts(status.gateway_version_counts),
+        "box versions": describe_version_counts(status.box_version_counts),
+    }
+    return {name: value for name, value in fields.items() if value}
 
 
 def _describe_copies(status: ClusterStatus) -> str:

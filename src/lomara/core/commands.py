@@ -34,6 +34,10 @@ class SetCopyCount(Tagged):
     copy_count: int
 
 
+class SetClusterVersion(Tagged):
+    version: int
+
+
 class SetZones(Tagged):
     zones: dict[str, str]  # By node name.
 
@@ -318,6 +322,7 @@ Command = (
     | RecordResignation
     | SetCopyCount
     | SetZones
+    | SetClusterVersion
     | StartSession
     | EndSession
     | ApplyReports

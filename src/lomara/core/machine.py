@@ -75,6 +75,9 @@ def apply_command(context: Context, command: commands.Command) -> None:
             pass
         case commands.SetCopyCount(copy_count):
             state.copy_count = copy_count
+        case commands.SetClusterVersion(version):
+            state.cluster_version = max(state.cluster_version, version)
+            broadcast_setting(state, command)
         case commands.SetZones(zones):
             state.zones = zones
         case commands.StartSession(info, session):

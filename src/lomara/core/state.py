@@ -38,8 +38,8 @@ from lomara.protocol.tasks import Member, ModelInfo, TaskSpec, TaskStatus
 from lomara.protocol.values import Record
 from lomara.protocol.work import WorkBounds
 
-# Of log batches and snapshots. It rises with any released change of a command or a rule, because a
-# replica must not apply another release's commands. lomara.migration reads the earlier formats.
+# The lowest format of log batches and snapshots that `core` implements, and the first cluster
+# version. lomara.migration reads the earlier formats, and protocol/versions.py has the later ones.
 FORMAT_VERSION = 4
 # The digest of a version that a leader of log format 2 published without logging it.
 LOST_DIGEST = "0" * 32
@@ -160,6 +160,7 @@ class Box(Record):
     declared_capacity: Capacity | None = None
     serial: str = ""  # From its last BoxJoined.
     offline_wall_time: float | None = None  # Of offline_time. None before format 3.
+    version: str = ""  # Of its software, from its last BoxJoined.
 
 
 class ReceiptArchive(Record):
@@ -640,6 +641,7 @@ class ClusterState(Struct):
     remote_blobs: dict[str, StoredBlob] = {}
     dormant_jobs: set[str] = set()  # By name: see jobs/dormancy.py. Never iterated.
     named_sites: set[str] = set()  # By any task so far: see Capacity.site. Never iterated.
+    cluster_version: int = FORMAT_VERSION  # See protocol/versions.py. It never falls.
 
     @property
     def is_root(self) -> bool:

@@ -26,6 +26,7 @@ from lomara.protocol.tensors.layout import parse_header
 from lomara.runtime.files import write_file_if_changed
 from lomara.runtime.process import run_process
 from lomara.runtime.toml import load_toml
+from lomara.runtime.version import get_version
 from lomara.security.profile import load_profile
 from lomara.storage.disk_threads import DiskThreads
 from lomara.storage.spool import Spool
@@ -74,6 +75,7 @@ class GatewayWorker(IngestWorker[GatewayContext, GatewaySumWriter]):
             bulk_address=bulk_address,
             peer_address="",
             spool_bytes=0,
+            version=get_version(),
             site=context.site,
             min_sum_size=policy.min_sum_size,
         )

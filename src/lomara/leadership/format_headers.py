@@ -16,10 +16,13 @@ def lacks_checksum(data: bytes) -> bool:
     return bool(data) and 1 <= data[0] < _FIRST_CHECKSUM_VERSION
 
 
+def has_intact_payload(data: bytes) -> bool:
+    return xxhash.xxh3_64_digest(memoryview(data)[_HEADER_BYTES:]) == data[1:_HEADER_BYTES]
+
+
 def extract_payload(data: bytes) -> memoryview:
     if lacks_checksum(data):
         return memoryview(data)[1:]
-    payload = memoryview(data)[_HEADER_BYTES:]
-    if xxhash.xxh3_64_digest(payload) != data[1:_HEADER_BYTES]:
+    if not has_intact_payload(data):
         raise LomaraError("corrupt", "the stored state does not match its checksum")
-    return payload
+    return memoryview(data)[_HEADER_BYTES:]

@@ -10,24 +10,34 @@ import msgspec
 
 from lomara.core.commands import Command
 from lomara.core.state import FORMAT_VERSION, ClusterState
-from lomara.leadership.format_headers import add_header, extract_payload
+from lomara.leadership.format_headers import add_header, extract_payload, has_intact_payload
 from lomara.protocol.errors import LomaraError
+from lomara.protocol.versions import MAX_CLUSTER_VERSION
 
 _encoder = msgspec.msgpack.Encoder()
 _batch_decoder = msgspec.msgpack.Decoder(list[Command])
 _snapshot_decoder = msgspec.msgpack.Decoder(tuple[ClusterState, bytes])
 
 
-def _encode_versioned(value: object) -> bytes:
-    return add_header(FORMAT_VERSION, _encoder.encode(value))
+class LaterFormatError(LomaraError):
+    """The data is intact, and a later release wrote it."""
+
+    def __init__(self, version: int) -> None:
+        super().__init__(
+            "invalid",
+            f"the stored state has format version {version}; this release reads 1 to "
+            f"{MAX_CLUSTER_VERSION}. Install the release that the cluster runs",
+        )
 
 
 def get_format_version(data: bytes) -> int:
-    if not 1 <= data[0] <= FORMAT_VERSION:
+    if data[0] > MAX_CLUSTER_VERSION and has_intact_payload(data):
+        raise LaterFormatError(data[0])
+    if not 1 <= data[0] <= MAX_CLUSTER_VERSION:
         raise LomaraError(
             "invalid",
             f"the stored state has format version {data[0]}; "
-            f"this release reads 1 to {FORMAT_VERSION}",
+            f"this release reads 1 to {MAX_CLUSTER_VERSION}",
         )
     return data[0]
 
@@ -44,8 +54,9 @@ def _convert_decode_error() -> Iterator[None]:
         raise LomaraError("corrupt", f"the stored state cannot be decoded: {error}") from error
 
 
-def encode_batch(commands: list[Command]) -> bytes:
-    return _encode_versioned(commands)
+def encode_batch(commands: list[Command], cluster_version: int = FORMAT_VERSION) -> bytes:
+    """cluster_version is the state's after the batch, so no earlier release applies a raise."""
+    return add_header(cluster_version, _encoder.encode(commands))
 
 
 def decode_batch(data: bytes) -> list[Command]:
@@ -64,7 +75,7 @@ def convert_to_stored_form(command: Command) -> Command:
 
 
 def encode_snapshot(state: ClusterState, saved_scheduler: bytes) -> bytes:
-    return _encode_versioned((state, saved_scheduler))
+    return add_header(state.cluster_version, _encoder.encode((state, saved_scheduler)))
 
 
 def decode_snapshot(data: bytes) -> tuple[ClusterState, bytes]:

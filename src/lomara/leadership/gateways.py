@@ -18,6 +18,7 @@ from lomara.protocol.errors import LomaraError
 from lomara.protocol.gateways import get_task_key
 from lomara.protocol.health import WorkerHealth
 from lomara.protocol.limits import NormExcess
+from lomara.protocol.versions import filter_version
 
 MAX_REJECTION_LENGTH = 500
 _MAX_NUMBER = 10**15
@@ -76,7 +77,8 @@ def _filter_report(
     match report:
         case link.BoxJoined(connection, hello):
             if hello.site == site and is_box_of_site(state, hello.box, site):
-                return replace(report, serial=report.serial[:_MAX_SERIAL_LENGTH])
+                serial, version = report.serial[:_MAX_SERIAL_LENGTH], filter_version(report.version)
+                return replace(report, serial=serial, version=version)
             # A box with a valid certificate can be at fault, so the gateway keeps its link.
             return link.BoxLeft(hello.box, connection, 0.0)
         case link.BoxLeft():  # It affects only a box that is connected to the reporting worker.

@@ -137,6 +137,14 @@ class NodeStatus(Struct):
     is_storing: bool | None = None
     # While it is draining: the uploads that are arriving there, or have no answer yet.
     upload_count: int | None = None
+    version: str | None = None  # Of its software. Null while it is down.
+    max_cluster_version: int | None = None  # The highest that all of its live processes implement.
+
+    def add_process_version(self, version: str | None, max_cluster_version: int | None) -> None:
+        """Keep the lowest. A process that restarts after an installation is ahead of the others."""
+        own = self.max_cluster_version
+        if max_cluster_version and (own is None or max_cluster_version < own):
+            self.version, self.max_cluster_version = version, max_cluster_version
 
 
 class ZoneStatus(Struct):
@@ -180,6 +188,10 @@ class ClusterStatus(Struct):
     unspread_blob_count: int = 0  # With copy_count copies, but in fewer zones than they could be.
     zones: list[ZoneStatus] = []
     cells: list[CellStatus] = []  # Empty with one cell. `leader` and `epoch` are the root's.
+    cluster_version: int | None = None  # The format that every node has, and the log uses.
+    # By software version. An offline box counts with its last one, and an offline gateway not.
+    box_version_counts: dict[str, int] = {}
+    gateway_version_counts: dict[str, int] = {}
 
     @property
     def has_all_leaders(self) -> bool:

@@ -23,6 +23,8 @@ class GatewayStatus(Struct):
     load: float  # The fraction of its busiest worker's credits that is consumed.
     min_sum_size: int | None  # None while it is offline.
     certificate_expiry_wall_time: float | None
+    version: str | None = None  # Of its software. None while it is offline, like the next.
+    max_cluster_version: int | None = None
 
 
 class GatewayList(Struct):

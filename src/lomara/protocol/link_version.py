@@ -9,7 +9,7 @@ import msgspec
 
 from lomara.protocol.errors import LomaraError
 
-# It rises with each released change that nodes or gateways of the previous version cannot follow.
+# It rises only with a change that cannot wait for a cluster version: see versions.py.
 LINK_VERSION = 4
 # In the leader's answer to a request without an upgrade. A leader without LINK_VERSION omits it.
 LINK_VERSION_HEADER = "Lomara-Link-Version"

@@ -52,6 +52,7 @@ class BoxStatus(Struct):
     running_tasks: list[str] = []
     memory_mb: int = 0
     gpus: int = 0
+    version: str | None = None  # Of its software. None if the box has never connected.
 
 
 class BoxList(Struct):

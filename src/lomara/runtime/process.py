@@ -15,6 +15,7 @@ from lomara.protocol.errors import LomaraError
 from lomara.runtime.event_loop import EventLoop
 from lomara.runtime.logs import configure_logging
 from lomara.runtime.memory import reclaim_memory_periodically, tune_collector
+from lomara.runtime.version import get_version
 
 logger = logging.getLogger(__name__)
 
@@ -39,6 +40,7 @@ def run_process(name: str, main: Callable[[], Coroutine[Any, Any, object]]) -> N
     If main() raises, the exception is logged and the process exits with status 1.
     """
     configure_logging(name)
+    get_version()
     tune_process()
     try:
         uvloop.run(_run_until_signal(main), loop_factory=EventLoop)

@@ -21,10 +21,12 @@ from lomara.coordinator.api.forwarding import (
     LeaderForwarder,
 )
 from lomara.coordinator.api.operations import cluster as cluster_operations
+from lomara.coordinator.api.operations import gateways as gateway_operations
 from lomara.coordinator.api.operations import tasks as task_operations
 from lomara.coordinator.api.requests import decode_query
 from lomara.coordinator.cells.endpoints import CellWorkers, EndpointDirectory, list_cell_workers
 from lomara.coordinator.cells.status import add_cell_statuses
+from lomara.coordinator.cluster_version import describe_pending_upgrade
 from lomara.coordinator.dashboard.fleet import (
     FleetCounter,
     FleetSummary,
@@ -36,11 +38,13 @@ from lomara.coordinator.dashboard.tenants import list_tenants
 from lomara.coordinator.replication.driver import Driver
 from lomara.coordinator.replication.upgrade import describe_outdated_peers, list_outdated_nodes
 from lomara.coordinator.zones import assess_zones
-from lomara.core.state import FORMAT_VERSION
 from lomara.protocol import api
 from lomara.protocol.clock import ClusterClock
 from lomara.protocol.errors import RETRYABLE_CODES, LomaraError
+from lomara.protocol.gateway_api import GatewayList, GatewayStatus
 from lomara.protocol.usage_api import TenantList
+from lomara.protocol.versions import MAX_CLUSTER_VERSION
+from lomara.runtime.version import get_version
 from lomara.security.expiry import NODE_REMEDY, describe_expiry, read_expiry_time
 from lomara.security.identity import Identity
 
@@ -69,6 +73,7 @@ class Probe(msgspec.Struct):
     format_version: int = 2  # The latest that it reads. Releases up to that one omit the field.
     has_unsaved_node_list: bool = False
     unlinked_sites: tuple[str, ...] = ()  # Whose gateways ask this follower for a leader.
+    version: str | None = None  # Of its software.
 
 
 class LocalHandlers:
@@ -222,6 +227,24 @@ class LocalHandlers:
     async def get_status(
         self, request: web.Request, identity: Identity | None
     ) -> api.ClusterStatus:
+        assert identity is not None
+        status = await self.describe_cluster(identity)
+        status.caller = api.Caller(identity.name, identity.role, identity.scope)
+        if identity.role == "site_admin":
+            status.workers = []
+        version = status.cluster_version or MAX_CLUSTER_VERSION
+        if status.leader and any((x.max_cluster_version or 0) > version for x in status.nodes):
+            with contextlib.suppress(LomaraError):
+                gateways = await self.list_gateways(identity) if identity.role != "member" else []
+                status.advice += describe_pending_upgrade(status, gateways)
+        return status
+
+    async def list_gateways(self, identity: Identity) -> list[GatewayStatus]:
+        envelope = Envelope(gateway_operations.list_gateways.__name__, identity)
+        encoded = await self._forwarder.call_leader(envelope)
+        return msgspec.json.decode(encoded, type=GatewayList).gateways
+
+    async def describe_cluster(self, identity: Identity | None = None) -> api.ClusterStatus:
         names = [node.name for node in self._node.cluster.coordinators]
         status, cell_statuses, probes, voters = await asyncio.gather(
             self._summarize_cluster(identity),
@@ -232,11 +255,7 @@ class LocalHandlers:
         if self._forwarder.cells.list_cells():
             add_cell_statuses(status, cell_statuses, self._node.cluster)
         status.zones = assess_zones(status.zones, self._node.cluster, voters)
-        assert identity is not None
         status.node = self._node.name
-        status.caller = api.Caller(identity.name, identity.role, identity.scope)
-        if identity.role == "site_admin":
-            status.workers = []
         probe_by_name = dict(zip(names, probes, strict=True))
         demoted_name = "" if all(probes) else await self._find_demoted_name()
         for node in status.nodes:
@@ -245,6 +264,7 @@ class LocalHandlers:
                 node.is_voter = node.name in voters
             if probe := probe_by_name.get(node.name):
                 node.role, node.advice = probe.role, probe.advice
+                node.add_process_version(probe.version, probe.format_version)
                 if probe.advice:
                     status.advice.append(f"{node.name}: {probe.advice}")
                 node.certificate_expiry_wall_time = probe.certificate_expiry_time
@@ -294,7 +314,8 @@ class LocalHandlers:
     def _create_probe(self) -> Probe:
         advice = read_advice(self._node) or self._driver.upgrade.get_advice()
         expiry_time = self._certificate_expiry_time
-        probe = Probe("no_quorum", advice, expiry_time, format_version=FORMAT_VERSION)
+        probe = Probe("no_quorum", advice, expiry_time, format_version=MAX_CLUSTER_VERSION)
+        probe.version = get_version()
         probe.has_unsaved_node_list = self._node.cluster_file.is_unsaved
         if self._driver.leader is None:
             return probe

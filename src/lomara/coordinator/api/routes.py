@@ -44,6 +44,7 @@ from lomara.coordinator.cells.endpoints import WORKERS_PATH
 from lomara.coordinator.cells.gathering import CELL_QUERIES
 from lomara.coordinator.cells.leaders import hand_over_to_preferred_leader
 from lomara.coordinator.cells.task_counts import TaskLoads, list_cell_loads
+from lomara.coordinator.cluster_version import raise_cluster_version
 from lomara.coordinator.dashboard.assets import (
     DASHBOARD_PATH,
     SECURITY_HEADERS,
@@ -197,6 +198,8 @@ class _ApiServer:
         tasks.start(hand_over_to_preferred_leader(driver, self._node, local.list_followers))
         if self._node.cell == ROOT_CELL:
             tasks.start(local.record_shares())
+            list_gateways = partial(local.list_gateways, Identity("node", self._node.name))
+            tasks.start(raise_cluster_version(driver, local.describe_cluster, list_gateways))
             tasks.start(local.record_gateway_sites())
             tasks.start(self._forwarder.archiver.run())
             tasks.start(self._forwarder.access_recorder.run())

@@ -67,11 +67,14 @@ def _add_cell(status: api.ClusterStatus, other: api.ClusterStatus, cluster: Clus
     status.cells.append(cell)
     _add_fields(status, other, _CLUSTER_TOTALS)
     status.server_limit = status.server_limit or other.server_limit
+    for name in ("box_version_counts", "gateway_version_counts"):
+        setattr(status, name, dict(Counter(getattr(status, name)) + Counter(getattr(other, name))))
     status.advice += [text for text in other.advice if text not in status.advice]
     other_nodes = {node.name: node for node in other.nodes}
     for node in status.nodes:
         if other_node := other_nodes.get(node.name):
             _add_fields(node, other_node, _NODE_TOTALS)
+            node.add_process_version(other_node.version, other_node.max_cluster_version)
             node.is_storing = node.is_storing and other_node.is_storing
             if node.upload_count is None or other_node.upload_count is None:
                 node.upload_count = None

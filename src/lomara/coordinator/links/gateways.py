@@ -18,6 +18,7 @@ from lomara.protocol.gateways import (
     get_gateway_node_name,
     split_gateway_address,
 )
+from lomara.protocol.versions import filter_version
 from lomara.security.identity import Identity
 
 _MAX_ADDRESS_LENGTH = 330
@@ -57,6 +58,8 @@ class GatewayRights:
             spool_bytes=0,  # Its first report follows.
             certificate_expiry_time=self._expiry_time,
             site=self._site,
+            version=filter_version(declared.version),
+            max_cluster_version=declared.max_cluster_version,
             min_sum_size=min(max(1, declared.min_sum_size), MAX_SUM_SIZE),
         )
         return link.LinkHello(info, hello.session, hello.last_time)

@@ -21,6 +21,7 @@ from lomara.coordinator.replication.term import Term
 from lomara.leadership.controller import Controller
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.link import LinkHello, ReportFrame, WorkerInfo
+from lomara.protocol.link_version import LinkVersionError
 from lomara.security.identity import get_peer_expiry_time, get_peer_identity
 
 MAX_FRAME_BYTES = 64 * 2**20
@@ -73,6 +74,9 @@ async def handle_link(
     max_bytes = MAX_GATEWAY_FRAME_BYTES if rights else MAX_FRAME_BYTES
 
     async def serve_worker(socket: web.WebSocketResponse, hello: LinkHello) -> None:
+        if hello.info.max_cluster_version < driver.controller.state.cluster_version:
+            peer = f"{identity.role} {identity.name}"
+            raise LinkVersionError(peer, "the cluster", is_peer_outdated=True)
         await serve_link(
             term, socket, hello, rights, lambda: config.cluster.check_certificate(identity)
         )

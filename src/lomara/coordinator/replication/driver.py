@@ -27,7 +27,7 @@ from lomara.coordinator.replication.upgrade import Upgrade
 from lomara.core.commands import Command, RecordResignation
 from lomara.core.state import ClusterState
 from lomara.leadership.controller import Controller
-from lomara.leadership.formats import decode_batch, is_earlier_format
+from lomara.leadership.formats import LaterFormatError, decode_batch, is_earlier_format
 from lomara.protocol.errors import LomaraError
 
 # Real seconds.
@@ -201,6 +201,8 @@ class Driver:
                             self.upgrade.load_snapshot(snapshot)
                         else:
                             self.controller = Controller.load(snapshot)
+                    except LaterFormatError:
+                        raise
                     except LomaraError as error:
                         raise LogCorrupt(f"snapshot {self._index}: {error}") from error
                 return
@@ -248,7 +250,7 @@ class Driver:
                     delay_seconds = min(delay_seconds, takeover_time - get_time())
                 elif await self._take_over(tail, read_time - takeover_time):
                     return tail.epoch + 1, progress_time
-            except (LogCompacted, LogCorrupt):
+            except (LogCompacted, LogCorrupt, LaterFormatError):
                 raise
             except LomaraError:
                 self.leader, quorum_time, self._failover_end_time = None, get_time(), -math.inf
@@ -293,6 +295,8 @@ class Driver:
                 self.upgrade.replay_batch(batch)
                 return
             commands = decode_batch(batch)
+        except LaterFormatError:
+            raise
         except LomaraError as error:
             raise LogCorrupt(f"batch {self._index + 1}: {error}") from error
         if self.upgrade.is_pending:

@@ -186,7 +186,9 @@ class Term:
                 await self._plan_batch(start_time + BATCH_INTERVAL_SECONDS)
             if isinstance(self._failure, LeadershipLost):  # Set by resign().
                 with contextlib.suppress(LeadershipLost):
-                    await self._log.append(epoch, index + 1, encode_batch([RecordResignation()]))
+                    version = self._controller.state.cluster_version
+                    batch = encode_batch([RecordResignation()], version)
+                    await self._log.append(epoch, index + 1, batch)
             raise self._failure
         finally:
             self.is_active = False
@@ -302,7 +304,7 @@ class Term:
             else:
                 link.close()
         snapshot = self._snapshots.encode_if_due(controller, is_leader=True)
-        batch = encode_batch(commands)
+        batch = encode_batch(commands, state.cluster_version)
         self._batch_cpu_time, self._batch_plan_seconds = time.thread_time(), 0.0
         workers = state.workers.values()
         frame_interval = get_frame_interval(len(workers), sum(len(x.boxes) for x in workers))

@@ -1,5 +1,6 @@
 """Worker sessions and the box connections that they carry."""
 
+import sys
 from itertools import chain
 
 from msgspec.structs import replace
@@ -145,7 +146,7 @@ def join_box(context: Context, worker: Worker, report: BoxJoined) -> None:
             restart_lease(context, lease)
             resumed.append(lease)
 
-    box.site, box.serial = hello.site, report.serial
+    box.site, box.serial, box.version = hello.site, report.serial, sys.intern(report.version)
     set_declared_capacity(context, box, hello.capacity)
     recompute_free_capacity(box)
     for lease in reversed(list(box.leases.values())):

@@ -43,6 +43,7 @@ def apply_messages(
                 moves.deliver_site(context, message)
             case (
                 commands.EnrolBox()
+                | commands.SetClusterVersion()
                 | commands.SetDraining()
                 | commands.SetRevoked()
                 | commands.SetSiteRules()

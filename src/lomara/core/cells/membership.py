@@ -40,6 +40,7 @@ def send_settings(state: ClusterState, cells: Iterable[int]) -> None:
         enrolled_gateways=state.enrolled_gateways,
         revoked=state.revoked,
         draining_nodes=state.draining_nodes,
+        cluster_version=state.cluster_version,
     )
     send_message(state, cells, settings)
 
@@ -47,6 +48,7 @@ def send_settings(state: ClusterState, cells: Iterable[int]) -> None:
 def apply_settings(context: Context, settings: RootSettings) -> None:
     state, previously_revoked = context.state, context.state.revoked
     state.tenant_weights = settings.tenant_weights
+    state.cluster_version = max(state.cluster_version, settings.cluster_version)
     state.site_cells = settings.site_cells | state.site_cells  # It may have exported a site.
     state.enrolled_boxes = settings.enrolled_boxes
     state.enrolled_gateways = settings.enrolled_gateways

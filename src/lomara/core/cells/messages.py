@@ -5,7 +5,14 @@ encoding would differ between replicas.
 """
 
 from lomara.core.cells.state import Medians, Quota, Reopening, SiteMove
-from lomara.core.commands import EnrolBox, SetDraining, SetRevoked, SetSiteRules, SetWeight
+from lomara.core.commands import (
+    EnrolBox,
+    SetClusterVersion,
+    SetDraining,
+    SetRevoked,
+    SetSiteRules,
+    SetWeight,
+)
 from lomara.core.evaluations.state import ArraySum, PanelPart, ReservedMean
 from lomara.core.state import (
     Box,
@@ -38,9 +45,12 @@ class RootSettings(Tagged):
     enrolled_gateways: dict[str, str]
     revoked: dict[str, list[str]]
     draining_nodes: list[str]
+    cluster_version: int = 0
 
 
-ForwardedCommand = EnrolBox | SetDraining | SetRevoked | SetSiteRules | SetWeight
+ForwardedCommand = (
+    EnrolBox | SetClusterVersion | SetDraining | SetRevoked | SetSiteRules | SetWeight
+)
 
 
 class SiteAssigned(Tagged):

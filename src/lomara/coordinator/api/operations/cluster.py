@@ -1,6 +1,7 @@
 """Operations on the cluster as a whole."""
 
 from collections import Counter
+from operator import attrgetter
 
 from lomara.config import (
     UNSAVED_CLUSTER_PROBLEM,
@@ -23,6 +24,7 @@ from lomara.leadership.credits import UNLIMITED_CREDITS, Account
 from lomara.leadership.repair import estimate_redundancy
 from lomara.protocol import api
 from lomara.protocol.errors import LomaraError
+from lomara.protocol.versions import UNKNOWN_VERSION
 
 _LIMIT_ADVICE: dict[api.ServerResource, str] = {
     "spool": "the spool is fully reserved. Free or add disk space for spool_directory, raise "
@@ -116,9 +118,23 @@ def summarize_cluster(
         server_limit=server_limit,
         wall_time=state.find_wall_time(),
     )
+    _add_versions(status, state)
     if cluster.cell_count > 1:
         status.cells = [describe_cell(controller, status)]
     return status
+
+
+def _add_versions(status: api.ClusterStatus, state: ClusterState) -> None:
+    status.cluster_version = state.cluster_version
+    box_counts = Counter(map(attrgetter("version"), state.boxes.values()))
+    status.box_version_counts = {key or UNKNOWN_VERSION: count for key, count in box_counts.items()}
+    infos = [worker.info for worker in state.workers.values()]
+    gateway_versions = {info.node: info.version or UNKNOWN_VERSION for info in infos if info.site}
+    status.gateway_version_counts = dict(Counter(gateway_versions.values()))
+    nodes = {node.name: node for node in status.nodes}
+    for info in infos:
+        if node := nodes.get(info.node):
+            node.add_process_version(info.version, info.max_cluster_version)
 
 
 def _count_uploads(controller: Controller, node_name: str) -> int | None:

@@ -79,6 +79,8 @@ def _describe_gateway(
         reserved_bytes=sum(worker.reserved_bytes for worker in workers),
         spool_bytes=sum(worker.info.spool_bytes for worker in workers),
         load=max(0.0, *loads, 0.0),
+        version=workers[0].info.version if workers else None,
+        max_cluster_version=min((x.info.max_cluster_version for x in workers), default=None),
         min_sum_size=workers[0].info.min_sum_size if workers else None,
         certificate_expiry_wall_time=workers[0].info.certificate_expiry_time if workers else None,
     )

@@ -21,6 +21,7 @@ from lomara.protocol.site_api import SiteRules
 from lomara.protocol.site_selection import is_site_selected
 from lomara.protocol.spec_encoding import convert_to_table
 from lomara.protocol.tasks import TaskSpec
+from lomara.protocol.versions import UNKNOWN_VERSION
 
 MAX_WITHDRAWAL_COUNT = 256
 # Every release's list of a site's tasks has these keys, which convert_to_table omits if null.
@@ -140,7 +141,10 @@ def _describe_box(state: ClusterState, name: str, is_revoked: bool) -> site_api.
         is_revoked=is_revoked,
         offline_wall_time=None if box.worker else offline_wall_time,
         slot_count=declared.slot_count,
+        memory_mb=declared.memory_mb,
+        gpus=declared.gpus,
         datasets=declared.datasets,
+        version=box.version or UNKNOWN_VERSION,
         trainers=declared.trainers,
         runs_bundles=declared.bundles != (),
         running_tasks=[
