@@ -57,6 +57,44 @@ groups:
         annotations:
           summary: "The cluster cannot lose zone {{ $labels.zone }}. `lomara status` says why."
 
+      - alert: LomaraSiteOffline
+        expr: max by (site) (lomara_site_online_boxes) == 0
+        for: 10m
+        labels: { severity: critical }
+        annotations:
+          summary: "No box of {{ $labels.site }} is connected. Run `lomara site boxes --site {{ $labels.site }}`."
+
+      - alert: LomaraSiteDegraded
+        expr: >-
+          0 < max by (site) (lomara_site_online_boxes)
+          < 0.5 * max by (site) (max_over_time(lomara_site_online_boxes[1d]))
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: "Only {{ $value }} boxes of {{ $labels.site }} are connected, under half of the last day's most."
+
+      - alert: LomaraSiteFailing
+        expr: >-
+          max by (site) (delta(lomara_site_errors[30m]))
+          > max by (site) (increase(lomara_site_updates_total[30m]))
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.site }} has more errors than updates. Its administrator can run `lomara failures` on a box."
+
+      - alert: LomaraGatewayOffline
+        expr: max by (site, gateway) (lomara_gateway_workers) == 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "Gateway {{ $labels.gateway }} of {{ $labels.site }} is offline. Start it, or revoke it if it is retired."
+
+      - alert: LomaraGatewayCertificateExpiring
+        expr: min by (site, gateway) (lomara_gateway_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: "Gateway {{ $labels.gateway }} of {{ $labels.site }} has not renewed its certificate. See its log."
+
       - alert: LomaraSpoolExhausted
         expr: max by (worker) (lomara_worker_reserved_bytes >= 0.9 * lomara_worker_spool_bytes)
         for: 10m

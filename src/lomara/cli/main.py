@@ -24,6 +24,7 @@ from lomara.cli import (
     certificate,
     cluster,
     dashboard,
+    failures,
     family,
     fleet,
     gateway,
@@ -61,6 +62,8 @@ app.command("down")(nodes.stop_cluster)
 app.command("backup")(backup.create_backup)
 app.command("restore")(backup.restore_backup)
 app.command("agent")(agent.start_agent)
+app.command("failures")(failures.list_failures)
+app.command("trainer-log")(failures.print_trainer_log)
 app.command("gateway")(gateway.start_gateway)
 app.command("fleet")(fleet.run_fleet)
 app.command("simulate")(simulate.simulate_workload)

@@ -210,6 +210,7 @@ class SiteStatus(Struct):
     is_outside_hours: bool = False
     update_count: int | None = None  # In all. An update of merged tasks counts once.
     cell: int = 0
+    error_count: int = 0  # Of the existing tasks that the caller may see.
 
 
 class SiteList(Struct):

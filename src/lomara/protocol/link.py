@@ -40,6 +40,7 @@ from lomara.protocol.tasks import (
     TrainerConfig,
 )
 from lomara.protocol.values import Blob, Digest, FileInfo, FrozenBlob, LeaseId, Record
+from lomara.protocol.versions import MAX_CLUSTER_VERSION
 from lomara.protocol.work import WorkBounds
 
 LINK_PATH = "/v1/internal/link"
@@ -70,6 +71,8 @@ class WorkerInfo(Record):
     site: str = ""  # Of a gateway's worker, which neither stores nor aggregates.
     min_sum_size: int = 1  # Of a gateway's policy.
     shared_address: str = ""  # host:port of the node's shared port, if it has one.
+    version: str = ""  # Of its software.
+    max_cluster_version: int = MAX_CLUSTER_VERSION
 
 
 class Credits(Record):
@@ -94,6 +97,7 @@ class BoxJoined(Tagged):
     hello: Hello
     serial: str = ""  # Of the box's own certificate, if it has one.
     is_standby: bool = False  # Refuse it if the box is online.
+    version: str = ""  # Of the box's software, if it reports one.
 
 
 class BoxLeft(Tagged):

@@ -35,6 +35,7 @@ class SiteHost(BoxHost):
         self.policy_error: str | None = None  # Why the policy file cannot be applied now.
         self._pool = TrainerPool(state.log_directory)
         self._devices = DeviceAllocator()
+        self._works: dict[str, TrainerWork] = {}  # By lease ID.
         self._programs = Programs(state)
         self._frozen_files = FrozenFiles(state.cache)
         self.availability = Availability(self._pool, self._programs)
@@ -101,7 +102,7 @@ class SiteHost(BoxHost):
     def create_work(self, grant: Grant) -> Work:
         key = (grant.trainer, *grant.task_ids, *(member.task for member in grant.members))
         history = self._task_histories.setdefault(key, TaskHistory())
-        return TrainerWork(
+        work = self._works[grant.lease] = TrainerWork(
             grant,
             self.policy,
             self.state,
@@ -112,6 +113,7 @@ class SiteHost(BoxHost):
             self.clock,
             self._get_upload_mbps,
         )
+        return work
 
     def open_version_cache(self, grant: Grant, work: Work) -> VersionCache:
         assert isinstance(work, TrainerWork)
@@ -172,6 +174,9 @@ class SiteHost(BoxHost):
 
     def record_lease_end(self, grant: Grant, outcome: Outcome, error_type: str | None) -> None:
         del self._slices[grant.lease]
+        work = self._works.pop(grant.lease, None)
+        if work and work.log and (error_type or outcome in ("failed", "expired")):
+            work.log.save_failure(grant, error_type or outcome)
         fields = {"lease": grant.lease, "outcome": outcome, "error_type": error_type}
         logger.info("lease ended", extra=fields)
 

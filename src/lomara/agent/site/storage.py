@@ -27,6 +27,7 @@ from lomara.runtime.files import (
 
 logger = logging.getLogger(__name__)
 
+LOG_DIRECTORY_NAME = "trainer-logs"
 _RECORD_FILE_NAME = "lease.json"
 # A record that was written without fsync, so a power loss may leave any part of it.
 _UNSYNCED_RECORD_FILE_NAME = "unsynced-lease.json"
@@ -99,7 +100,7 @@ class StateDirectory:
     def __init__(self, path: Path) -> None:
         self.path = path
         self.identity_directory = path / "identity"
-        self.log_directory = path / "trainer-logs"
+        self.log_directory = path / LOG_DIRECTORY_NAME
         self.egress_log_path = path / "egress.jsonl"
         self.bundle_directory = path / "bundles"
         self.cache = FileCache(path / "cache")

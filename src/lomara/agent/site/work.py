@@ -12,6 +12,7 @@ from typing import TypeVar
 from lomara.agent.lease import add_non_finite_markers, select_scalars
 from lomara.agent.site.arrays import list_approved_shapes, select_arrays
 from lomara.agent.site.devices import DeviceAllocator
+from lomara.agent.site.failures import LeaseLog
 from lomara.agent.site.frozen import get_frozen_path
 from lomara.agent.site.policy import AFFINITY_SCALAR, TIMINGS_SCALAR, Policy
 from lomara.agent.site.pool import TrainerPool
@@ -111,6 +112,7 @@ class TrainerWork:
             self._cache.pin_directory(self._frozen_path.parent)
         self._has_process = False
         self._has_slow_import = False
+        self.log: LeaseLog | None = None  # Set with the process.
         self._limit_writer: LimitWriter | None = None
         # Fetching and importing the code overlap the model's download.
         self._acquisition = asyncio.create_task(self._acquire_process())
@@ -199,6 +201,7 @@ class TrainerWork:
         if self._devices.is_exclusive:
             self._pool.discard_device_users(self._devices.used_devices)
         self._has_process = True
+        self.log = LeaseLog(self.process.log_path)
         self._update_compute_units()
 
     async def _wait_for_import(self) -> None:

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import time
 from collections.abc import Collection
-from typing import Literal, TypeVar
+from typing import Literal, NamedTuple, TypeVar
 
 import aiohttp
 import msgspec
@@ -74,6 +74,11 @@ class Probe(msgspec.Struct):
     has_unsaved_node_list: bool = False
     unlinked_sites: tuple[str, ...] = ()  # Whose gateways ask this follower for a leader.
     version: str | None = None  # Of its software.
+
+
+class SiteOverview(NamedTuple):
+    sites: list[api.SiteStatus]
+    gateways: list[GatewayStatus]
 
 
 class LocalHandlers:
@@ -198,6 +203,16 @@ class LocalHandlers:
         await self._confirm_access(identity)
         sites = list_sites(self._driver.controller.state, await self._summarize_cells(identity))
         return api.SiteList([site for site in sites if can_access_site(identity, site.name)])
+
+    async def describe_sites(self, identity: Identity) -> SiteOverview:
+        """Return empty lists unless every cell answers, as a part would look like an outage."""
+        if self._driver.leader is not None:
+            with contextlib.suppress(LomaraError, TimeoutError):
+                async with asyncio.timeout(STATUS_TIMEOUT_SECONDS):
+                    gateways = await self.list_gateways(identity)
+                    cells = await self._summarize_cells(identity)
+                return SiteOverview(list_sites(self._driver.controller.state, cells), gateways)
+        return SiteOverview([], [])
 
     async def list_tenants(self, request: web.Request, identity: Identity | None) -> TenantList:
         assert identity is not None

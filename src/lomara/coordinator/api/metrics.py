@@ -10,6 +10,11 @@ from prometheus_client.registry import Collector
 from lomara.config import NodeConfig
 from lomara.consensus.peers import read_advice
 from lomara.coordinator.api.operations.cluster import summarize_cluster
+from lomara.coordinator.api.site_metrics import (
+    collect_gateway_metrics,
+    collect_site_metrics,
+    collect_version_metrics,
+)
 from lomara.coordinator.cells.status import add_cell_statuses, describe_cell
 from lomara.coordinator.cells.task_counts import TaskLoads, get_total_load
 from lomara.coordinator.replication.driver import Driver
@@ -17,6 +22,7 @@ from lomara.coordinator.zones import assess_zones
 from lomara.leadership.controller import Controller
 from lomara.protocol import api
 from lomara.protocol.cell_api import CellStatus
+from lomara.protocol.gateway_api import GatewayStatus
 from lomara.security.expiry import read_expiry_time
 from lomara.security.identity import Identity
 
@@ -44,6 +50,8 @@ class ApiMetrics(Collector):
         self.voters: set[str] = set()
         self.cell_statuses: list[api.ClusterStatus] = []
         self.cell_loads: list[TaskLoads] = []
+        self.sites: list[api.SiteStatus] = []
+        self.gateways: list[GatewayStatus] = []
         self.registry = CollectorRegistry()
         self.registry.register(self)
         ProcessCollector(registry=self.registry)
@@ -106,6 +114,9 @@ class ApiMetrics(Collector):
             return  # A counter without one cell's part would seem to have been reset.
         yield from _collect_cluster_metrics(status)
         yield from _collect_node_metrics(status, self._node)
+        yield from collect_site_metrics(self.sites)
+        yield from collect_gateway_metrics(self.gateways)
+        yield from collect_version_metrics(status)
         yield from _collect_task_metrics(
             driver.controller, self.cell_loads, is_leader=driver.is_leader
         )

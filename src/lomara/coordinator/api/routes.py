@@ -275,11 +275,14 @@ class _ApiServer:
 
     async def _get_metrics(self, request: web.Request, identity: Identity | None) -> Result:
         local, metrics = self._local, self._metrics
-        metrics.voters, metrics.cell_statuses, metrics.cell_loads = await asyncio.gather(
+        assert identity is not None
+        metrics.voters, metrics.cell_statuses, metrics.cell_loads, overview = await asyncio.gather(
             local.find_voters(),
             local.list_cell_statuses(),
             local.query_live_cells(list_cell_loads, TaskLoads),
+            local.describe_sites(identity),
         )
+        metrics.sites, metrics.gateways = overview
         return web.Response(
             body=prometheus_client.generate_latest(self._metrics.registry),
             headers={hdrs.CONTENT_TYPE: prometheus_client.CONTENT_TYPE_PLAIN_0_0_4},

@@ -83,6 +83,7 @@ class FleetSummary(Struct):
     held_amounts: list[tuple[tuple[TaskKey, ...], list[float]]]
     update_counts: dict[str, dict[str, int]]  # By site, then task.
     total_counts: dict[str, int]  # By site.
+    error_counts: dict[str, int]  # By site.
 
 
 def summarize_fleet(state: ClusterState, totals: FleetTotals, identity: Identity) -> FleetSummary:
@@ -98,12 +99,19 @@ def summarize_fleet(state: ClusterState, totals: FleetTotals, identity: Identity
                 total_counts[site] += use.update_count - (
                     use.tenant_shared_update_count if is_one_tenant else use.shared_update_count
                 )
+    error_counts: Counter[str] = Counter()
+    for task in state.tasks.values():
+        if can_access_tenant(identity, task.spec.tenant):
+            error_counts.update(
+                {site: sum(x.values()) for site, x in task.site_error_counts.items()}
+            )
     return FleetSummary(
         list(totals.sites.values()),
         totals.capacity,
         list(totals.held_by_tasks.items()),
         dict(update_counts),
         total_counts,
+        error_counts,
     )
 
 
@@ -121,6 +129,7 @@ def list_sites(state: ClusterState, cells: list[FleetSummary]) -> list[api.SiteS
             status,
             update_counts=update_counts[site],
             update_count=total_counts[site],
+            error_count=sum(cell.error_counts.get(site, 0) for cell in cells),
             cell=state.get_site_cell(site),
             is_paused=get_site_rules(state, site).is_paused,
             is_outside_hours=get_site_rules(state, site).is_outside_hours,
