@@ -1,8 +1,11 @@
 """Flower's `start_server` mode, its fastest, with FedAvg. Arguments: server|client ADDRESS."""
 
+import contextlib
 import os
 import sys
+import time
 
+import grpc
 from flwr.client import NumPyClient, start_client
 from flwr.common import ndarrays_to_parameters, parameters_to_ndarrays
 from flwr.server import ServerConfig, start_server
@@ -29,9 +32,10 @@ class RecordingFedAvg(FedAvg):
 
 def main() -> None:
     role, address = sys.argv[1:]
-    if role == "client":
-        start_client(server_address=address, client=TrainingClient().to_client(), insecure=True)
-        return
+    while role == "client":
+        with contextlib.suppress(grpc.RpcError):  # An outage ends a client, so it starts again.
+            start_client(server_address=address, client=TrainingClient().to_client(), insecure=True)
+        time.sleep(1)
     client_count = int(os.environ["PEER_CLIENT_COUNT"])
     strategy = RecordingFedAvg(
         fraction_evaluate=0,

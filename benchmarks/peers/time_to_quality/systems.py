@@ -62,6 +62,12 @@ class NvflareTraining(TrainingDeployment, NvflareDeployment):
     server_name = SERVER_HOST
     job_sources = (SOURCE_DIRECTORY / "nvflare_training.py", SOURCE_DIRECTORY / "learning.py")
 
+    def start(self) -> None:
+        # By default it resends a chunk after 5 s, and no round of float32 ends at 5 Mbps.
+        self.environment["NVFLARE_STREAMING_RETRY_WAIT"] = "300"
+        self.environment["NVFLARE_STREAMING_RETRY_TIMEOUT"] = "900"
+        super().start()
+
     def create_job_configs(self) -> tuple[dict[str, object], dict[str, object]]:
         controller = {
             "id": "controller",
