@@ -52,15 +52,15 @@ def test_keyframe_rounds_only_large_tensors_of_ordinary_values():
     for name in changed_names:
         values = exact[name].astype(float)
         median = np.median(np.abs(values[values != 0]))
-        assert np.abs(rounded[name].astype(float) - values).max() < median / 14, name
+        assert np.abs(rounded[name].astype(float) - values).max() < median / 28, name
     assert not rounded["pruned"][exact["pruned"] == 0].any()
 
 
 @pytest.mark.parametrize("deviation", [0.02, 0.03, 1.0, 300.0])
-def test_keyframe_has_about_six_bits_a_parameter(deviation):
+def test_keyframe_has_about_seven_bits_a_parameter(deviation):
     weights = np.float32(np.random.default_rng(1).normal(0, deviation, 300_000))
     _, patch = create_keyframe(serialize_tensors({"weight": weights}), (), allocate_buffer)
-    assert 5.5 < 8 * len(patch) / weights.size < 6.8
+    assert 6.5 < 8 * len(patch) / weights.size < 7.8
 
 
 @pytest.mark.parametrize("change", [1e-6, 1e-3, 1.0])

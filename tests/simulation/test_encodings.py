@@ -110,7 +110,7 @@ def test_quantized_workload_sends_few_bytes(hold_seconds):
     assert not report.is_broken
     assert report.upload_fraction == pytest.approx(0.25 / 32, rel=0.02)
     assert 0 < report.download_fraction < 1 / 16
-    assert report.first_download_mb_per_second == pytest.approx(100 * 100 / 900)
+    assert report.first_download_mb_per_second == pytest.approx(100 * 100 / 900 * 7 / 32)
     assert report.central_ingress_mb_per_second <= 1.001 * report.box_upload_mb_per_second
 
 

@@ -22,7 +22,7 @@ ROUNDING_THRESHOLD = 0.75
 # The base_id and base_digest of a keyframe's patch, which needs no base.
 KEYFRAME_BASE = ""
 MIN_KEYFRAME_MODEL_BYTES = 1_000_000  # A smaller model takes under 2 s at 5 Mbps.
-KEYFRAME_BITS = 6.0  # For each parameter, with normally distributed values.
+KEYFRAME_BITS = 7.0  # For each parameter, with normally distributed values.
 
 
 class VersionPatch(Record):

@@ -1,4 +1,4 @@
-"""A keyframe: a model rounded to about 6 bits a parameter, and the patch that builds it from zeros.
+"""A keyframe: a model rounded to about 7 bits a parameter, and the patch that builds it from zeros.
 
 Every step is a power of two, so all machines compute the same keyframe of a model.
 """
@@ -28,7 +28,7 @@ from lomara.protocol.tensors.patches import (
 )
 
 MIN_ROUNDED_SIZE = 4096  # In elements. Smaller tensors are exact.
-_LEVELS_PER_MEDIAN = 8  # The median magnitude is 8 to 16 steps.
+_LEVELS_PER_MEDIAN = 16  # The median magnitude is 16 to 32 steps.
 _MAX_SAMPLE_SIZE = 1 << 14
 
 

@@ -28,7 +28,8 @@ COPY_COUNT = 1  # The one worker holds every blob, so nothing needs repair.
 WORKER_INFO = WorkerInfo("node-0/0", "node-0", "", "", "", spool_bytes=2**62)
 SUM_SECONDS = 2.0  # Updates of one job and base version are summed for this long.
 AGGREGATION_SECONDS = 0.5
-KEYFRAME_REFINEMENT_BITS = 3.0  # Of the first patch. journal/keyframes.md has the measurements.
+# What a keyframe adds to the first patch: the mean of a pretrained and of a new model.
+KEYFRAME_REFINEMENT_BITS = 2.3
 # A synthetic model: the affinity of two tasks, and the rounds in which the loss falls by 1/e.
 RELATED_AFFINITY, UNRELATED_AFFINITY = 0.3, -0.05
 LOSS_DECAY_ROUND_COUNT = 12.0
