@@ -4,15 +4,18 @@ import asyncio
 import contextlib
 import itertools
 from collections import Counter
+from types import SimpleNamespace
 
 import msgspec
 
 from deterministic.environment import Socket, draw_delay
 from lomara.aggregator.commit import SumCommitter
+from lomara.aggregator.preparation import PreparedRounds
 from lomara.coordinator.links.handler import serve_link
 from lomara.protocol import link
 from lomara.protocol.box import Heartbeat, SetSlices
 from lomara.protocol.errors import LomaraError
+from lomara.protocol.values import Blob
 
 
 class Worker:
@@ -30,6 +33,17 @@ class Worker:
         self._unconfirmed = []
         self._uploaders = {}  # The box of each unanswered lease.
         self._committer = SumCommitter(cluster.generator.choice((1, 64, 64)))
+        self._holdable_model_ids = set()  # The bases of the rounds that end by their count.
+        self._holds = {}  # By blob ID: the future of the verdict, or of None to store the sum.
+        self.memory = {}  # The contents of held and fetched sums, by blob ID.
+        context = SimpleNamespace(
+            tasks=SimpleNamespace(start=self._start_task),
+            link=SimpleNamespace(send_report=self._report),
+            blobs=SimpleNamespace(load_held_blob=self._load_held_blob),
+            directory=SimpleNamespace(workers=[]),
+        )
+        self._directory = context.directory
+        self._preparations = PreparedRounds(context, self._aggregate_round)
 
     @property
     def session(self):
@@ -37,9 +51,9 @@ class Worker:
 
     def _start_task(self, coroutine):
         if self.machine.is_up:
-            self.cluster.start_task(coroutine, self.machine.name)
-        else:
-            coroutine.close()
+            return self.cluster.start_task(coroutine, self.machine.name)
+        coroutine.close()
+        return None
 
     def _report(self, report):
         self._sequence += 1
@@ -103,6 +117,11 @@ class Worker:
             if data is None:
                 return
             frame = msgspec.msgpack.decode(data, type=link.OrderFrame)
+            if not frame.is_committed:
+                assert frame.session == self._session
+                assert all(isinstance(order, link.Hint) for order in frame.orders)
+                self._execute_order(*frame.orders)
+                continue
             self._time = frame.time
             if frame.session != self._session:
                 self._session, self._sequence, self._unconfirmed = frame.session, 0, []
@@ -155,6 +174,7 @@ class Worker:
                 if self._boxes.get(box, (None,))[0] == connection:
                     self._boxes[box][1].close()
             case link.Directory():  # A failover can lose the DisconnectBox of a site's move.
+                self._directory.workers = order.workers
                 for box, (_, socket) in self._boxes.items():
                     if order.site_cells.get(self._box_sites[box], 0) != order.cell:
                         socket.close()
@@ -162,9 +182,14 @@ class Worker:
                 self._send_to_box(lease, order)
             case link.AnswerBox(answer):
                 self._send_to_box(answer.lease, answer)
+            case link.SumVerdict() if self.is_holding(order):
+                self._holds.pop(order.blob_id).set_result(order)
             case link.SumVerdict():
-                for answer in self._committer.apply_verdict(order, self._time):
-                    self._uploaders.pop(answer.lease).record_answer(answer)
+                self._apply_verdict(order)
+            case link.StoreSum(blob_id) if blob_id in self._holds:
+                self._holds.pop(blob_id).set_result(None)
+            case link.PrepareRound():
+                self._preparations.start_preparation(order)
             case link.CompactSums() | link.AggregateRound() | link.ComposeJob():
                 self._start_task(self._run_round_order(order))
             case link.CopyBlob(blob):
@@ -174,8 +199,17 @@ class Worker:
             case link.DeleteBlobs(blob_ids):
                 for blob_id in blob_ids:
                     self.machine.disk.pop(blob_id, None)
+                    self.memory.pop(blob_id, None)
             case link.ListBlobs(requested_time):
                 self._report(link.Inventory(requested_time, list(self.machine.disk)))
+
+    def is_holding(self, order):
+        """Return whether the order is the verdict on a sum that was never stored."""
+        return isinstance(order, link.SumVerdict) and order.blob_id in self._holds
+
+    def _apply_verdict(self, verdict):
+        for answer in self._committer.apply_verdict(verdict, self._time):
+            self._uploaders.pop(answer.lease).record_answer(answer)
 
     def _get_reachable_machines(self):
         machines = self.cluster.machines.values() if self.machine.is_connected() else ()
@@ -191,8 +225,15 @@ class Worker:
                 return machine.disk[blob.id]
         return None
 
-    async def _store(self, contents):
-        blob = self.cluster.create_blob(self._time)
+    async def _load_held_blob(self, blob, holder):
+        await asyncio.sleep(draw_delay(self.cluster.generator))
+        source = self.cluster.workers[holder.name]
+        if source.machine not in self._get_reachable_machines() or blob.id not in source.memory:
+            raise LomaraError("unavailable", f"sum {blob.id} is unreachable")
+        self.memory[blob.id] = source.memory[blob.id]
+
+    async def _store(self, contents, blob=None):
+        blob = blob or self.cluster.create_blob(self._time)
         while True:
             await asyncio.sleep(draw_delay(self.cluster.generator))
             machines = self._get_reachable_machines()
@@ -207,14 +248,36 @@ class Worker:
         if self.machine.is_up and lease not in self._uploaders:
             self._uploaders[lease] = box
             update = link.Update(lease, 3, 3.0, 1.0, {})
+            if not terms.due_time:
+                self._holdable_model_ids.add(terms.model.id)
             self._committer.add_update(terms.model.id, update, self._time)
 
+    async def _hold_sum(self, batch, report, contents):
+        """Return the verdict that ends the hold, if any does."""
+        self.memory[report.blob.id] = contents
+        outcome = self._holds[report.blob.id] = asyncio.get_running_loop().create_future()
+        self._report(link.SumHeld(report))
+        with self._committer.hold_batch(batch):
+            await asyncio.wait([outcome], timeout=self.cluster.generator.choice((0.02, 1, 3, 3)))
+        self._holds.pop(report.blob.id, None)
+        return outcome.result() if outcome.done() else None
+
     async def _store_sum(self, batch):
-        blob = await self._store({update.lease: update.weight for update in batch.updates})
+        contents = {update.lease: update.weight for update in batch.updates}
+        blob, origin = self.cluster.create_blob(self._time), link.SumOrigin(batch.key, ())
+        if batch.key in self._holdable_model_ids:
+            report = link.SumStored(
+                Blob(blob.id, blob.digest, blob.size, []), batch.updates, origin
+            )
+            if verdict := await self._hold_sum(batch, report, contents):
+                self._committer.record_stored(batch, report)
+                self._apply_verdict(verdict)
+                return
+        await self._store(contents, blob)
         if self.cluster.generator.random() < 0.05:
             self._committer.record_failure(batch, self._time)
         else:
-            report = link.SumStored(blob, batch.updates, link.SumOrigin(batch.key, ()))
+            report = link.SumStored(blob, batch.updates, origin)
             self._committer.record_stored(batch, report)
             self._report(report)
 
@@ -223,20 +286,29 @@ class Worker:
             model = await self._store({})
             self._report(link.JobComposed(order.job, order.round_id, model))
             return
-        inputs, total = order.inputs, Counter()
+        inputs = order.inputs
+        try:
+            if isinstance(order, link.CompactSums):
+                blob = await self._store(self._compute_total(inputs))
+                self._report(link.SumsCompacted(inputs.round_id, inputs.sums[-1].end_index, blob))
+            else:
+                result = await self._preparations.take_result(order)
+                self._report(result or await self._aggregate_round(order))
+        except LomaraError as error:
+            self._report(link.OrderFailed(inputs.round_id, error.message))
+
+    def _compute_total(self, inputs):
+        total = Counter()
         for item in inputs.sums:
-            if (contents := self._fetch(item.blob)) is None:
-                self._report(link.OrderFailed(inputs.round_id, "a sum is unreachable"))
-                return
+            if (contents := self.memory.get(item.blob.id) or self._fetch(item.blob)) is None:
+                raise LomaraError("unavailable", "a sum is unreachable")
             total.update({lease: weight * item.scale for lease, weight in contents.items()})
-        blob = await self._store(dict(total))
-        if isinstance(order, link.CompactSums):
-            self._report(link.SumsCompacted(inputs.round_id, inputs.sums[-1].end_index, blob))
-            return
+        return dict(total)
+
+    async def _aggregate_round(self, order):
+        inputs, total = order.inputs, self._compute_total(order.inputs)
+        blob = await self._store(total)
         members = inputs.members if len(inputs.members) > 1 else []
-        models = [await self._store(dict(total)) for _ in members]
+        models = [await self._store(total) for _ in members]
         manifest, state = await self._store(order.manifest), await self._store({})
-        report = link.RoundAggregated(
-            inputs.job, inputs.round_id, blob, 1.0, models, manifest, state
-        )
-        self._report(report)
+        return link.RoundAggregated(inputs.job, inputs.round_id, blob, 1.0, models, manifest, state)

@@ -15,7 +15,7 @@ from lomara.aggregator.tickets import SumKey, Ticket
 from lomara.protocol.link import SumHeld, SumOrigin, SumStored, SumVerdict
 from lomara.storage.node_blobs import describe_blob
 
-MAX_HELD_SUM_BYTES = 0
+MAX_HELD_SUM_BYTES = 16 * 10**6
 # Real time. A sum is held for about as long as a busy reducer takes to publish it.
 MIN_HOLD_SECONDS = 0.1
 HOLD_BYTES_PER_SECOND = 40e6

@@ -46,11 +46,9 @@ class PreparedRounds:
     def __init__(
         self,
         context: WorkerContext,
-        worker_name: str,
         aggregate_round: Callable[[AggregateRound], Awaitable[RoundAggregated]],
     ) -> None:
         self._context = context
-        self._worker_name = worker_name
         self._aggregate_round = aggregate_round
         self._preparations: dict[str, _Preparation] = {}  # By job name.
 

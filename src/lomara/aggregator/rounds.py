@@ -81,7 +81,7 @@ class RoundAggregator:
         self._worker_name = subtotals.worker_name
         self._subtotals = subtotals
         self._reducer = RoundReducer(context, subtotals)
-        self.preparations = PreparedRounds(context, self._worker_name, self._produce_version)
+        self.preparations = PreparedRounds(context, self._produce_version)
         self._running: dict[str, _RunningOrder] = {}  # By job name.
         self._limiter = ByteLimiter(context.get_memory_share(AGGREGATION_MEMORY_SHARE))
 

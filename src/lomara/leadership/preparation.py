@@ -30,7 +30,7 @@ from lomara.protocol.link import (
 )
 
 # The order of a larger round costs the leader more than the commit that it would save.
-MAX_PREPARED_UPDATE_COUNT = 0
+MAX_PREPARED_UPDATE_COUNT = 1024
 # The reducer fetches every held sum. Beyond this total, adding them on their nodes is faster.
 MAX_HELD_BYTES = 32 * 10**6
 

@@ -194,11 +194,16 @@ def _kill_node(cluster: LocalCluster, client: Client, options: IngestOptions) ->
     reducer = assign_reducers({latest.job: latest.size}, nodes)[latest.job]
     assert status.leader is not None
     is_aggregating = options.kill_phase == "aggregation"
-    _, start_time = _poll_task(
-        client, lambda x: x.open_round.merging != is_aggregating, time.monotonic()
+    # No read shows the aggregation of a round that one commit publishes, so a version ends a wait.
+    before, start_time = _poll_task(
+        client,
+        lambda x: x.open_round.merging != is_aggregating or x.latest.number > latest.number,
+        time.monotonic(),
     )
     hit, start_time = _poll_task(
-        client, lambda x: x.open_round.merging == is_aggregating, start_time
+        client,
+        lambda x: x.open_round.merging == is_aggregating or x.latest.number > before.latest.number,
+        start_time,
     )
     cluster.kill_nodes([status.leader if options.kill == "leader" else nodes[reducer]])
     _poll_task(client, lambda task: task.latest.number > hit.latest.number, start_time)
