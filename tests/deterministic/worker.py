@@ -305,7 +305,7 @@ class Worker:
             total.update({lease: weight * item.scale for lease, weight in contents.items()})
         return dict(total)
 
-    async def _aggregate_round(self, order):
+    async def _aggregate_round(self, order, worker_names=None):
         inputs, total = order.inputs, self._compute_total(order.inputs)
         blob = await self._store(total)
         members = inputs.members if len(inputs.members) > 1 else []

@@ -6,7 +6,7 @@ A PrepareRound is not committed, so its result counts only for an order with the
 import asyncio
 import logging
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Collection
 from dataclasses import dataclass, field
 
 from lomara.aggregator.context import WorkerContext
@@ -46,8 +46,11 @@ class PreparedRounds:
     def __init__(
         self,
         context: WorkerContext,
-        aggregate_round: Callable[[AggregateRound], Awaitable[RoundAggregated]],
+        aggregate_round: Callable[
+            [AggregateRound, Collection[str] | None], Awaitable[RoundAggregated]
+        ],
     ) -> None:
+        """aggregate_round also takes the workers that made the sums, or None if one is unknown."""
         self._context = context
         self._aggregate_round = aggregate_round
         self._preparations: dict[str, _Preparation] = {}  # By job name.
@@ -96,7 +99,8 @@ class PreparedRounds:
                 *(self._load_held_sum(blob, sources[blob.id]) for blob in held_blobs)
             )
             preparation.has_sums = True
-            result = await self._aggregate_round(order)
+            is_all_held = len(held_blobs) == len(order.inputs.sums)
+            result = await self._aggregate_round(order, sources.values() if is_all_held else None)
             del held_sums
         except LomaraError as error:
             logger.info("cannot prepare a round of job %s: %s", order.inputs.job, error.message)

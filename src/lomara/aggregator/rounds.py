@@ -3,8 +3,9 @@
 import asyncio
 import contextlib
 import logging
+import math
 import time
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Collection, Sequence
 from dataclasses import dataclass
 from functools import partial
 from itertools import pairwise
@@ -12,6 +13,7 @@ from itertools import pairwise
 from lomara.aggregation import aggregate_round, compose_model, extract_member
 from lomara.aggregation.rounding import add_rounding
 from lomara.aggregation.statistics import Statistics, extract_statistics
+from lomara.aggregator.computation import run_computation
 from lomara.aggregator.context import AGGREGATION_MEMORY_SHARE, THREADS_PER_OPERATION, WorkerContext
 from lomara.aggregator.noise import add_gaussian_noise
 from lomara.aggregator.preparation import PreparedRounds, is_short_round
@@ -163,14 +165,21 @@ class RoundAggregator:
             composed.update_bytes = get_update_layout(layout, order.encoding).size
         return composed
 
-    async def _produce_version(self, order: AggregateRound) -> RoundAggregated:
-        """The caller reports the result at once, which keeps its blobs referenceable."""
+    async def _produce_version(
+        self, order: AggregateRound, worker_names: Collection[str] | None = None
+    ) -> RoundAggregated:
+        """The caller reports the result at once, which keeps its blobs referenceable.
+
+        worker_names has the workers that served the round, if they are known.
+        """
         context = self._context
         async with self._reserve_memory(order):
             with context.blobs.hold_horizon(context.link.get_cluster_time()):
                 result = await self._aggregate_round(order)
         # The caller's report goes first.
-        asyncio.get_running_loop().call_soon(self._announce_model, result.model, order.inputs)
+        asyncio.get_running_loop().call_soon(
+            self._announce_model, result.model, order.inputs, worker_names
+        )
         return result
 
     @contextlib.asynccontextmanager
@@ -195,7 +204,9 @@ class RoundAggregator:
         if self._context.buffers.has_space(model.size):
             self._context.tasks.start(load_model())
 
-    def _announce_model(self, model: Blob, inputs: RoundInputs) -> None:
+    def _announce_model(
+        self, model: Blob, inputs: RoundInputs, worker_names: Collection[str] | None
+    ) -> None:
         """Once the grants are out, a fetch would queue behind the boxes' downloads."""
         context, peers = self._context, self._context.blobs.peers
         if not is_short_round(context, inputs.model):
@@ -207,7 +218,8 @@ class RoundAggregator:
                 await peers.client.send_request(address, request)
 
         for worker in context.directory.workers:
-            if worker.name != self._worker_name:
+            has_served = worker_names is None or worker.name in worker_names
+            if has_served and worker.name != self._worker_name:
                 context.tasks.start(send_request(peers.get_address(worker)))
 
     async def _aggregate_round(self, order: AggregateRound) -> RoundAggregated:
@@ -221,7 +233,7 @@ class RoundAggregator:
             *([context.blobs.load(state, inputs.job)] if state else []),
         )
         phase_times.append(time.monotonic())
-        result = await context.compute_threads.run(
+        compute_model = partial(
             aggregate_round,
             base_model,
             total,
@@ -243,7 +255,10 @@ class RoundAggregator:
             allocate=context.buffers.allocate,
             thread_count=THREADS_PER_OPERATION,
         )
-        del total, base_model, base_states
+        # Noise and rounding cost many passes over the model.
+        byte_count = math.inf if deviation or order.patch_bits else _estimate_memory(order)
+        result = await run_computation(context.compute_threads, byte_count, compute_model)
+        del total, base_model, base_states, compute_model
         phase_times.append(time.monotonic())
         next_model: Buffer = result.model
         if order.tensor_orders:

@@ -4,11 +4,13 @@ import asyncio
 import time
 from collections.abc import Collection, Sequence
 from dataclasses import dataclass, field
+from functools import partial
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from lomara.aggregation import Term, accumulate_terms, add_sum_ranges, get_sum_layout
+from lomara.aggregator.computation import run_computation
 from lomara.aggregator.context import SUM_MEMORY_SHARE, THREADS_PER_OPERATION, WorkerContext
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.link import RoundInputs, SumInput, WorkerInfo
@@ -197,7 +199,7 @@ class SubtotalStore:
             for start in range(0, len(remaining), batch_size):
                 batch = remaining[start : start + batch_size]
                 terms += await asyncio.gather(*(self._load_sum(item, inputs.job) for item in batch))
-                await context.compute_threads.run(
+                add_terms = partial(
                     accumulate_terms,
                     data,
                     layout,
@@ -206,7 +208,9 @@ class SubtotalStore:
                     add=start > 0,
                     thread_count=THREADS_PER_OPERATION,
                 )
-                terms = []
+                byte_count = (len(terms) + 1) * layout.size
+                await run_computation(context.compute_threads, byte_count, add_terms)
+                terms.clear()
             state.subtotal = Subtotal(key, scales, layout, data)
             return state.subtotal
 
@@ -215,7 +219,10 @@ class SubtotalStore:
         first = inputs.sums[0]
         blob = first.blob if first.members == inputs.members else inputs.model
         data = await self._context.blobs.load(blob, inputs.job)
-        return get_sum_layout(await self._context.compute_threads.run(parse_layout, data))
+        threads = self._context.compute_threads
+        return get_sum_layout(
+            await run_computation(threads, len(data), partial(parse_layout, data))
+        )
 
     async def _load_sum(self, item: SumInput, job_name: str) -> Term:
         blobs = self._context.blobs

@@ -49,6 +49,7 @@ MAX_CONCURRENT_REPAIR_COUNT = 4
 # Real seconds. Most sums are deleted before they are old enough to be scrubbed.
 SCRUB_INTERVAL_SECONDS = 15.0
 DIRECTORY_CHECK_SECONDS = 0.5
+DELETION_DELAY_SECONDS = 0.2
 PROBE_INTERVAL_SECONDS = 1.0
 PROBE_SECONDS = 15.0  # Of a speed probe. Latency would dominate a shorter one.
 _MIN_SCRUB_PAUSE_SECONDS = 0.02
@@ -99,6 +100,7 @@ class NodeBlobs:
         self.peers = BlobPeers(config)
         self._reads: SingleFlight[memoryview] = SingleFlight()
         self._loads: SingleFlight[memoryview] = SingleFlight()
+        self._deleted_ids: list[str] = []  # Their files await the next deletion.
         self._repair_ids: set[str] = set()  # Of the repairs that run or wait.
         self._progress_time = 0.0  # Monotonic, of the last CopyProgress.
         # A listing that waited behind a backlog of writes would make the disk look failed.
@@ -297,10 +299,19 @@ class NodeBlobs:
             self._repair_ids.remove(blob.id)
 
     async def delete(self, blob_ids: Collection[str]) -> None:
+        """One call deletes the files of all calls in the next DELETION_DELAY_SECONDS.
+
+        Each round's deletions would otherwise take a thread while its next downloads start.
+        """
         for blob_id in blob_ids:
             self.memory_cache.remove(blob_id)
-        with contextlib.suppress(TimeoutError):  # A later inventory finds the files again.
-            await self._threads.run(self._delete_files, blob_ids)
+        is_first_call = bool(blob_ids) and not self._deleted_ids
+        self._deleted_ids += blob_ids
+        if is_first_call:
+            await asyncio.sleep(DELETION_DELAY_SECONDS)
+            blob_ids, self._deleted_ids = self._deleted_ids, []
+            with contextlib.suppress(TimeoutError):  # A later inventory finds the files again.
+                await self._threads.run(self._delete_files, blob_ids)
 
     async def report_inventory(self, order: ListBlobs) -> None:
         """A failure needs no report, because the leader counts no copy without an inventory."""
