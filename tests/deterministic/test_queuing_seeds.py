@@ -9,7 +9,7 @@ from deterministic.queuing import QueuingCluster, QueuingGatewayCluster
 
 pytestmark = pytest.mark.slow
 
-SEED_COUNT = 60 if os.environ.get("CI") else 10
+SEED_COUNT = 60 if os.environ.get("CI") else 20
 
 
 @pytest.mark.parametrize("cluster_class", [QueuingCluster, QueuingGatewayCluster])

@@ -110,6 +110,14 @@ def test_outdated_result_is_not_published_and_the_sums_are_stored(cause):
     assert leader.get_job().open_round.entries == []
 
 
+def test_worker_of_a_box_without_its_release_is_asked_for_its_reports():
+    leader = PreparingLeader()
+
+    hints = leader.send_reports(link.SumHeld(leader.create_sum(*leader.leases)))
+
+    assert [type(hint) for hint in hints] == [link.PrepareRound, link.SendReports]
+
+
 def test_next_leader_ignores_a_result_that_it_did_not_order():
     leader = PreparingLeader()
     _, order = leader.hold_sums()

@@ -121,6 +121,12 @@ class LeaderLink(LinkDialer):
         if isinstance(report, _URGENT_REPORT_TYPES) or not self._is_collecting:
             self._has_output.set()
 
+    def end_collection(self) -> None:
+        """Send the queued reports, or else the next one, without waiting for others."""
+        self._is_collecting = False
+        if self._queued:
+            self._has_output.set()
+
     def _get_timeout_factor(self) -> float:
         return GATEWAY_TIMEOUT_FACTOR if self._listener.get_info().site else 1
 

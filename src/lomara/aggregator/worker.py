@@ -183,6 +183,8 @@ class Worker(IngestWorker[WorkerContext, HoldingSumWriter]):
                 self._rounds.start_order(order)
             case link.StoreSum(blob_id):
                 self._sums.release_sum(blob_id)
+            case link.SendReports():
+                context.link.end_collection()
             case link.PrepareRound():
                 self._rounds.preparations.start_preparation(order)
             case link.CopyBlob(blob, progress_seconds):

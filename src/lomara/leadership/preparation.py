@@ -24,6 +24,7 @@ from lomara.protocol.link import (
     PrepareRound,
     RoundAggregated,
     RoundPrepared,
+    SendReports,
     StoreSum,
     SumHeld,
     SumVerdict,
@@ -100,6 +101,7 @@ class RoundPreparer:
         self._preparations[job.name] = _Preparation(reducer, order, is_sealed=False)
         sources = {item.report.blob.id: item.worker for item in sums}
         self._hints.append((reducer, PrepareRound(order, sources)))
+        self._request_releases(job)
 
     def release_sums(self, job_name: str) -> None:
         """Have the job's held sums stored now, instead of after their workers' timeouts."""
@@ -122,6 +124,7 @@ class RoundPreparer:
         self._preparations[job.name] = preparation
         if preparation.result is None:
             self._hints.append((worker_name, PrepareRound(order, {})))
+            self._request_releases(job)
         return order
 
     def record_result(self, report: RoundPrepared) -> None:
@@ -173,6 +176,16 @@ class RoundPreparer:
             for preparation in self._preparations.values()
             for item in preparation.order.inputs.sums
         )
+
+    def _request_releases(self, job: Job) -> None:
+        """A box whose Release is late would get its grant only with a further commit."""
+        boxes = self._state.boxes
+        worker_names = dict.fromkeys(
+            boxes[name].worker
+            for name, lease_id in job.leases.items()
+            if boxes[name].leases[lease_id].holding
+        )
+        self._hints += [(name, SendReports()) for name in worker_names if name]
 
     def _can_prepare(self, job: Job, source: Round) -> bool:
         return (

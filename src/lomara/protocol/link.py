@@ -581,6 +581,10 @@ class StoreSum(Tagged):
     blob_id: str
 
 
+class SendReports(Tagged):
+    """Send the collected reports now: the next grants wait for a Release that may be among them."""
+
+
 class ComposeJob(Tagged):
     """Store the first model's trunk with every member's head, and report JobComposed."""
 
@@ -615,7 +619,8 @@ class ListBlobs(Tagged):
     digests: dict[str, str] = field(default_factory=dict)  # Of the node's copies, for the scrub.
 
 
-Hint = PrepareRound | StoreSum  # The orders that need no commit, and are safe from any leader.
+# The orders that need no commit, and are safe from any leader.
+Hint = PrepareRound | StoreSum | SendReports
 Order = (
     Directory
     | GrantLeases
@@ -635,6 +640,7 @@ Order = (
     | AggregateRound
     | PrepareRound
     | StoreSum
+    | SendReports
     | ComposeJob
     | CopyBlob
     | DeleteBlobs
