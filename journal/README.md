@@ -72,6 +72,7 @@ A file describes the commit that it names, and [the docs](../docs/architecture.m
 
 ## Failures
 
+- [Backups in an S3 store, and storage quotas](off-site-backups.md)
 - [Device time that faults cost](faults.md)
 - [12,000 boxes under random faults](consortium-faults.md)
 - [Copies across zones](zones.md)

@@ -23,6 +23,7 @@ CALLERS = {
     "site_admin": SITE_ADMIN,
     "other_site_admin": Identity("site_admin", "sol", "south"),
     "monitor": Identity("monitor", "prometheus"),
+    "backup": Identity("backup", "nightly"),
     "box": BOX,
     "gateway": Identity("gateway", "north-gateway", "north"),
     "fleet": Identity("fleet", "shard"),
@@ -32,7 +33,7 @@ CALLERS = {
 }
 USERS = "operator member other_member site_admin other_site_admin monitor"
 CLIENTS = f"{USERS} box gateway fleet"
-EVERYONE = f"{CLIENTS} coordinator aggregator anonymous"
+EVERYONE = f"{CLIENTS} backup coordinator aggregator anonymous"
 # Tasks belong to the tenant of `member`, and boxes and tokens to the site of `site_admin`. In this
 # order every permitted request succeeds.
 # The tests issue their certificates offline, so the cluster has no record of this user.
@@ -42,7 +43,7 @@ PERMITTED_CALLERS = {
     "get_readiness": EVERYONE,
     "enrol_box": EVERYONE,
     "get_endpoints": CLIENTS,
-    "renew_certificate": CLIENTS,
+    "renew_certificate": f"{CLIENTS} backup",
     "get_status": USERS,
     "get_openapi": USERS,
     "get_root": USERS,
@@ -66,8 +67,10 @@ PERMITTED_CALLERS = {
     "get_manifest": "operator member",
     "pull_model": "operator member",
     "list_pending_leases": "operator member",
-    "download_blob": "operator",
-    "create_snapshot": "operator",
+    "download_blob": "operator backup",
+    "create_snapshot": "operator backup",
+    "list_quotas": "operator member other_member monitor",
+    "set_quota": "operator",
     "set_task_weight": "operator member",
     "set_tenant_weight": "operator",
     "drain_node": "operator",
@@ -136,6 +139,7 @@ async def prepare_requests(cluster):
         "set_revocation": {"kind": "box", "name": "north-2"},
         "set_task_weight": {"weight": 2},
         "set_tenant_weight": {"weight": 2},
+        "set_quota": {"storage_bytes": 10**12},
         "recover_task": {"accept_data_loss": True},
         "update_task": {"changes": {"config": {"rates": [1, 2]}}},
         "split_family": {"groups": [["ct"]]},

@@ -22,8 +22,8 @@ from lomara.runtime.paths import expand_path
 )
 def test_command_refuses_a_url_and_writes_nothing(tmp_path, monkeypatch, command):
     monkeypatch.chdir(tmp_path)
-    with pytest.raises(LomaraError, match="'s3://bucket/x' is not a local path"):
-        CliRunner().invoke(app, [*command.split(), "s3://bucket/x"], catch_exceptions=False)
+    with pytest.raises(LomaraError, match="'gs://bucket/x' is not a local path"):
+        CliRunner().invoke(app, [*command.split(), "gs://bucket/x"], catch_exceptions=False)
     assert list(tmp_path.iterdir()) == []
 
 

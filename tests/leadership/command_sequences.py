@@ -374,6 +374,7 @@ class CommandSequence:
             commands.SetRevoked("box", choose(BOXES), self.draw_bool(0.3)),
             commands.SetCopyCount(choose([1, 2])),
             commands.SetClusterVersion(4),
+            commands.SetStorageQuota(choose(TENANTS), choose([None, 10**4])),
             commands.SetZones({node: choose(["east", "west"]) for node in NODES}),
             commands.SetWallTime(1.8e9 + number * 1e4),
             commands.AddEnrolmentToken(str(number), EnrolmentToken("site", number + 50.0), 1.0),

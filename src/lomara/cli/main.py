@@ -31,6 +31,7 @@ from lomara.cli import (
     init,
     model,
     nodes,
+    quota,
     simulate,
     site,
     statistics,
@@ -76,6 +77,8 @@ app.command("usage")(usage.show_usage)
 app.command("gateways")(gateway.list_gateways)
 app.command("dashboard")(dashboard.run_dashboard)
 app.command("audit")(access.show_audit_log)
+app.add_typer(backup.app, name="backups")
+app.add_typer(quota.app, name="quota")
 app.add_typer(task.app, name="task")
 app.add_typer(model.app, name="model")
 app.add_typer(bundle.app, name="bundle")
@@ -124,6 +127,8 @@ def main() -> None:
     except (LomaraError, OSError) as error:
         sys.exit("error: " + "\n".join(map(escape_controls, str(error).splitlines())))
     except ModuleNotFoundError as error:
+        if error.name == "boto3":
+            sys.exit("error: an S3 store needs boto3; run `pip install '.[server,s3]'` in a clone")
         if error.name not in _SERVER_MODULES:
             raise
         sys.exit(

@@ -3,7 +3,7 @@
 import os
 
 from lomara.client.session import Session
-from lomara.protocol import api, cell_api, routes
+from lomara.protocol import api, cell_api, quota_api, routes
 from lomara.protocol.errors import LomaraError
 from lomara.runtime.paths import expand_path
 from lomara.security.certificates import (
@@ -35,6 +35,14 @@ class Administration:
         """Without `force`, a tenant that has no task, member or weight yet is refused."""
         request = api.TenantWeightRequest(weight, force)
         self._session.call(routes.SET_TENANT_WEIGHT, request, tenant=tenant)
+
+    def list_quotas(self) -> list[quota_api.TenantQuota]:
+        return self._session.call(routes.LIST_QUOTAS).quotas
+
+    def set_quota(self, tenant: str, storage_bytes: int | None, *, force: bool = False) -> None:
+        """None removes the quota. `force` is as for set_tenant_weight."""
+        request = quota_api.QuotaRequest(storage_bytes, force)
+        self._session.call(routes.SET_QUOTA, request, tenant=tenant)
 
     def drain_node(self, node: str, draining: bool = True) -> None:
         self._session.call(routes.DRAIN_NODE, api.DrainRequest(draining), node=node)

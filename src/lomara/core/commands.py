@@ -34,6 +34,11 @@ class SetCopyCount(Tagged):
     copy_count: int
 
 
+class SetStorageQuota(Tagged):
+    tenant: str
+    storage_bytes: int | None  # None: no limit.
+
+
 class SetClusterVersion(Tagged):
     version: int
 
@@ -323,6 +328,7 @@ Command = (
     | SetCopyCount
     | SetZones
     | SetClusterVersion
+    | SetStorageQuota
     | StartSession
     | EndSession
     | ApplyReports

@@ -78,6 +78,11 @@ def apply_command(context: Context, command: commands.Command) -> None:
         case commands.SetClusterVersion(version):
             state.cluster_version = max(state.cluster_version, version)
             broadcast_setting(state, command)
+        case commands.SetStorageQuota(tenant, storage_bytes):
+            if storage_bytes is None:
+                state.storage_quotas.pop(tenant, None)
+            else:
+                state.storage_quotas[tenant] = storage_bytes
         case commands.SetZones(zones):
             state.zones = zones
         case commands.StartSession(info, session):

@@ -642,6 +642,7 @@ class ClusterState(Struct):
     dormant_jobs: set[str] = set()  # By name: see jobs/dormancy.py. Never iterated.
     named_sites: set[str] = set()  # By any task so far: see Capacity.site. Never iterated.
     cluster_version: int = FORMAT_VERSION  # See protocol/versions.py. It never falls.
+    storage_quotas: dict[str, int] = {}  # In the root: bytes by tenant.
 
     @property
     def is_root(self) -> bool:

@@ -1,6 +1,6 @@
 """Backup and restore of a whole cluster.
 
-A backup is a directory with a snapshot of each cell's state and every blob that those reference.
+A backup is a snapshot of each cell's state and every blob that those reference.
 """
 
 import contextlib
@@ -27,7 +27,13 @@ from lomara.consensus.history import ETCD_DIRECTORY_NAME, History, write_history
 from lomara.consensus.log import RECOVERY_EPOCH_INCREMENT, SEED_FILE_NAME, get_first_epoch
 from lomara.consensus.snapshots import Seed
 from lomara.core.state import ClusterState, StoredBlob
-from lomara.deployment.backup_snapshots import extract_snapshots, read_snapshots, write_snapshots
+from lomara.deployment.backup_locations import (
+    BackupSource,
+    BackupTarget,
+    DirectorySource,
+    DirectoryTarget,
+)
+from lomara.deployment.backup_snapshots import extract_snapshots
 from lomara.deployment.blob_owners import describe_blobs
 from lomara.deployment.initialize import ClusterDirectory
 from lomara.deployment.node import LOCK_FILE_NAME, find_node_pid
@@ -65,14 +71,12 @@ def _combine_blobs(states: list[ClusterState]) -> ClusterState:
     return msgspec.structs.replace(states[ROOT_CELL], blobs=blobs)
 
 
-def create_backup(client: Client, output_directory: Path) -> ClusterState:
+def create_backup(client: Client, output: Path | BackupTarget) -> ClusterState:
     """Copy the state at one instant, and its blobs, while the cluster runs.
 
     If the cluster cannot read some blobs, save the rest and then raise `unavailable`.
     """
-    if output_directory.exists() and any(output_directory.iterdir()):
-        raise LomaraError("conflict", f"{output_directory} is not empty")
-    output_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    target = DirectoryTarget(output) if isinstance(output, Path) else output
     route = routes.CREATE_SNAPSHOT
     failed_ids: set[str] = set()
     for attempt_count in range(1, MAX_ATTEMPT_COUNT + 1):
@@ -81,22 +85,19 @@ def create_backup(client: Client, output_directory: Path) -> ClusterState:
         )
         snapshots = extract_snapshots(response)
         states = [decode_snapshot(snapshot)[0] for snapshot in snapshots]
-        # Until a snapshot arrives, output_directory stays empty, so the command can be repeated.
-        if attempt_count == 1:
-            blob_store = _create_blob_store(output_directory)
-        errors = _download_blobs(client, states, blob_store)
+        errors = _download_blobs(client, states, target)
         # A leader postpones deletions during a backup, but its successor does not know of it.
         # So a blob is unreadable only if a later snapshot also references it.
         is_unreadable = attempt_count >= MIN_FAILED_ATTEMPT_COUNT and failed_ids.issuperset(errors)
         if not errors or is_unreadable:
             break
         failed_ids.update(errors)
-    write_snapshots(output_directory, snapshots)
     state = _combine_blobs(states)
+    target.finish(snapshots, state)
     if errors:
         raise LomaraError(
             "unavailable",
-            f"the backup in {output_directory} is incomplete: it has everything except "
+            f"the backup in {target.location} is incomplete: it has everything except "
             f"{describe_blobs(state, errors)}. Start the nodes that hold them and repeat the "
             "backup. If they are lost, keep the earlier backups. Later ones are complete once you "
             "run `lomara task recover` for those tasks and push those bundles again, or delete "
@@ -105,39 +106,29 @@ def create_backup(client: Client, output_directory: Path) -> ClusterState:
     return state
 
 
-def _create_blob_store(output_directory: Path) -> BlobStore:
-    """Of concurrent backups that found output_directory empty, only the first gets a store."""
-    directory = output_directory / BLOB_DIRECTORY_NAME
-    try:
-        directory.mkdir()
-    except FileExistsError:
-        raise LomaraError(
-            "conflict", f"{output_directory} is not empty: another backup has written to it"
-        ) from None
-    return BlobStore(directory)
-
-
 def _download_blobs(
-    client: Client, states: list[ClusterState], blob_store: BlobStore
+    client: Client, states: list[ClusterState], target: BackupTarget
 ) -> dict[str, str]:
     """Return the error of each blob that failed. Raises if the whole cluster is unavailable."""
-    present_ids = set(blob_store.list_ids())
-    blob_store.delete(present_ids - _combine_blobs(states).blobs.keys())
+    all_blobs = list(_combine_blobs(states).blobs.values())
+    missing_ids = {blob.id for blob in target.select_missing_blobs(all_blobs)}
     errors: dict[str, str] = {}
 
     def try_download(state: ClusterState, blob: StoredBlob) -> None:
         try:
             # One timeout covers a node's restart. One for each lost blob could take days.
-            _download_blob(client, state, blob_store, blob, should_retry=not errors)
+            content = _download_blob(client, state, blob, should_retry=not errors)
         except LomaraError as error:
             if error.code not in (*RETRYABLE_CODES, "not_found", "corrupt"):
                 raise
             client.session.call(routes.GET_READINESS)
             errors[blob.id] = error.message
+        else:
+            target.write_blob(blob, content)
 
     # The newest blobs are unpublished sums, which are deleted first.
     missing = [
-        (state, [blob for blob in reversed(state.blobs.values()) if blob.id not in present_ids])
+        (state, [blob for blob in reversed(state.blobs.values()) if blob.id in missing_ids])
         for state in reversed(states)
     ]
     executor = ThreadPoolExecutor(DOWNLOAD_THREAD_COUNT)
@@ -171,13 +162,8 @@ def _format_blob_path(state: ClusterState, blob: StoredBlob) -> str:
 
 
 def _download_blob(
-    client: Client,
-    state: ClusterState,
-    blob_store: BlobStore,
-    blob: StoredBlob,
-    *,
-    should_retry: bool,
-) -> None:
+    client: Client, state: ClusterState, blob: StoredBlob, *, should_retry: bool
+) -> bytes:
     def read_blob(reply: Response) -> bytes:
         data = reply.read()
         if compute_digest(data) != blob.digest:
@@ -185,27 +171,26 @@ def _download_blob(
         return data
 
     method, path = routes.DOWNLOAD_BLOB.method, _format_blob_path(state, blob)
-    data = client.session.send(method, path, read_blob, is_transfer=True, should_retry=should_retry)
-    blob_store.write(Blob(blob.id, blob.digest, blob.size, []), memoryview(data))
+    return client.session.send(method, path, read_blob, is_transfer=True, should_retry=should_retry)
 
 
 def restore_backup(
-    backup_directory: Path,
+    backup: Path | BackupSource,
     cluster_directory: ClusterDirectory,
     *,
     accept_lost_revocations: bool = False,
     accept_missing_blobs: bool = False,
 ) -> ClusterState:
     """Fill the data directories of a stopped cluster, whose nodes may differ from the old ones."""
-    snapshots = read_snapshots(backup_directory)
+    source = DirectorySource(backup) if isinstance(backup, Path) else backup
+    snapshots = source.read_snapshots()
     states = [state for state, _ in snapshots]
     state, combined = states[ROOT_CELL], _combine_blobs(states)
-    source = BlobStore(backup_directory / BLOB_DIRECTORY_NAME, durable=False)
-    missing_ids = {blob_id for blob_id in combined.blobs if not source.get_path(blob_id).exists()}
+    missing_ids = {blob.id for blob in combined.blobs.values() if not source.has_blob(blob)}
     if missing_ids and not accept_missing_blobs:
         raise LomaraError(
             "not_found",
-            f"{backup_directory} lacks {describe_blobs(combined, missing_ids)}. Use another "
+            f"{source.location} lacks {describe_blobs(combined, missing_ids)}. Use another "
             "backup, or pass --accept-missing-blobs to restore everything else",
         )
     cluster = cluster_directory.load_config()
@@ -238,17 +223,23 @@ def restore_backup(
         }
         for cell in range(len(states))
     ]
-    for cell_state, targets in zip(states, stores, strict=True):
-        errors = _restore_blobs(cell_state, source, targets, cluster, missing_ids)
-        for blob_id, message in errors:
-            if not accept_missing_blobs:
-                for blob_store in (x for cell_stores in stores for x in cell_stores.values()):
-                    blob_store.delete(combined.blobs)  # The next restore needs empty directories.
-                raise LomaraError(
-                    "corrupt",
-                    f"in {backup_directory}, {message}: {describe_blobs(combined, [blob_id])}. Use "
-                    "another backup, or pass --accept-missing-blobs to restore every intact blob",
-                )
+    try:
+        for cell_state, targets in zip(states, stores, strict=True):
+            for blob_id, message in _restore_blobs(
+                cell_state, source, targets, cluster, missing_ids
+            ):
+                if not accept_missing_blobs:
+                    raise LomaraError(
+                        "corrupt",
+                        f"in {source.location}, {message}: {describe_blobs(combined, [blob_id])}. "
+                        "Use another backup, or pass --accept-missing-blobs to restore every "
+                        "intact blob",
+                    )
+    except BaseException:
+        for blob_store in (x for cell_stores in stores for x in cell_stores.values()):
+            blob_store.delete(combined.blobs)  # The next restore needs empty directories.
+        raise
+    for cell_state in states:
         cell_state.time_scale = cluster.time_scale
         cell_state.draining_nodes = []
         cell_state.zones = cluster.node_zones
@@ -276,7 +267,7 @@ def restore_backup(
 
 def _restore_blobs(
     state: ClusterState,
-    source: BlobStore,
+    source: BackupSource,
     targets: dict[str, BlobStore],
     cluster: ClusterConfig,
     missing_ids: set[str],
@@ -290,7 +281,7 @@ def _restore_blobs(
         if blob.id in missing_ids:
             continue
         try:
-            data = source.read(blob.id, blob.digest)
+            data = source.read_blob(blob)
         except LomaraError as error:
             # A file that cannot be read, as without permission, may be intact.
             if error.code != "corrupt" or isinstance(error.__cause__, OSError):

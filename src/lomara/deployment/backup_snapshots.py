@@ -15,7 +15,7 @@ from lomara.protocol.values import Blob
 from lomara.storage.blob_store import BlobReader, BlobStore
 
 
-def _get_snapshot_id(cell: int) -> str:
+def get_snapshot_id(cell: int) -> str:
     """A snapshot is stored as a blob, which gives it a checksum and a format version."""
     return f"0-{cell}"
 
@@ -51,7 +51,7 @@ def _replay_log(log: LogContent, cell: int, time_scale: float) -> bytes:
 def write_snapshots(directory: Path, snapshots: list[bytes]) -> None:
     """The root's is written last, so a directory without it is an interrupted backup."""
     for cell, snapshot in reversed(list(enumerate(snapshots))):
-        blob = Blob(_get_snapshot_id(cell), compute_digest(snapshot), len(snapshot), [])
+        blob = Blob(get_snapshot_id(cell), compute_digest(snapshot), len(snapshot), [])
         BlobStore(directory).write(blob, memoryview(snapshot))
 
 
@@ -59,9 +59,9 @@ def read_snapshots(directory: Path) -> list[tuple[ClusterState, bytes]]:
     """Return each cell's state and saved scheduler."""
 
     def read_snapshot(cell: int) -> tuple[ClusterState, bytes]:
-        if not (directory / _get_snapshot_id(cell)).exists():
+        if not (directory / get_snapshot_id(cell)).exists():
             raise LomaraError("not_found", f"{directory} is not a complete backup")
-        return decode_snapshot(bytes(BlobReader(directory).read(_get_snapshot_id(cell))))
+        return decode_snapshot(bytes(BlobReader(directory).read(get_snapshot_id(cell))))
 
     root = read_snapshot(ROOT_CELL)
     return [root, *map(read_snapshot, sorted(root[0].peers))]

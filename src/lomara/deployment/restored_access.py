@@ -57,7 +57,7 @@ class RestoredAccess:
             path = directory.get_node_directory(node.name) / ACCESS_RECORD_FILE_NAME
             if record := _load_json(path, AccessRecord):
                 self._records[node.name] = record
-        cluster_id, start_time = _find_backup_start(state)
+        cluster_id, start_time = find_backup_start(state)
         if cluster_id or self._last_restore:  # Then the earlier release's records precede these.
             self._records = {name: x for name, x in self._records.items() if x.cluster_id}
         if not cluster_id and _is_authority_older(state, directory):
@@ -244,7 +244,7 @@ def _load_json(path: Path, value_type: type[Value]) -> Value | None:
         raise LomaraError("invalid", f"{path}: {error}; copy it again, or delete it") from error
 
 
-def _find_backup_start(state: ClusterState) -> tuple[str, float]:
+def find_backup_start(state: ClusterState) -> tuple[str, float]:
     """Return the cluster's ID and time in the backup's audit entry. An earlier release has none."""
     details = (x.detail for x in reversed(state.audit_log) if x.action == CREATE_SNAPSHOT.name)
     fields = dict(item.split("=") for item in next(details, "").split())

@@ -49,7 +49,7 @@ HTTP_STATUS_BY_CODE: dict[ErrorCode, int] = {
 
 PageSize = Annotated[int, Meta(ge=1, le=MAX_PAGE_SIZE)]
 CertificateRequestPem = Annotated[str, Meta(max_length=16384)]
-UserRole = Literal["operator", "member", "site_admin", "monitor", "fleet"]
+UserRole = Literal["operator", "member", "site_admin", "monitor", "backup", "fleet"]
 ServerResource = Literal["spool", "leases", "bytes", "aggregations"]
 RevocationKind = Literal["serial", "box", "site", "user"]
 

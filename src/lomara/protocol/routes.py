@@ -8,6 +8,7 @@ from lomara.protocol import (
     api,
     cell_api,
     gateway_api,
+    quota_api,
     recovery_api,
     site_api,
     statistics_api,
@@ -25,7 +26,8 @@ MONITORS = OPERATORS | {"monitor"}
 TASK_READERS = RESEARCHERS | MONITORS
 USERS = TASK_READERS | SITE_ADMINS
 CLIENTS = USERS | {"box", "gateway", "fleet"}
-EVERYONE = CLIENTS | {"node", ANONYMOUS}
+BACKUP_TAKERS = OPERATORS | {"backup"}
+EVERYONE = CLIENTS | BACKUP_TAKERS | {"node", ANONYMOUS}
 
 
 @dataclass(frozen=True)
@@ -123,6 +125,12 @@ SET_TASK_WEIGHT = Route(
 SET_TENANT_WEIGHT = Route(
     "set_tenant_weight", "PUT", "/v1/tenants/{tenant}/weight", OPERATORS, api.Empty,
     "Set a tenant's weight.", api.TenantWeightRequest)
+SET_QUOTA = Route(
+    "set_quota", "PUT", "/v1/tenants/{tenant}/quota", OPERATORS, api.Empty,
+    "Set or remove a tenant's storage quota.", quota_api.QuotaRequest)
+LIST_QUOTAS = Route(
+    "list_quotas", "GET", "/v1/quotas", TASK_READERS, quota_api.QuotaList,
+    "List each tenant's reserved storage and quota.")
 LIST_PENDING_LEASES = Route(
     "list_pending_leases", "GET", "/v1/tasks/{task}/pending", RESEARCHERS, api.PendingLeases,
     "List the acknowledged updates that are in no version yet.")
@@ -226,7 +234,7 @@ ENROL_BOX = Route(
     "enrol_box", "POST", "/v1/enrol", EVERYONE, api.IssuedCertificate,
     "Exchange a site token's secret and a CSR for a certificate.", api.EnrolRequest)
 RENEW_CERTIFICATE = Route(
-    "renew_certificate", "POST", "/v1/renew", CLIENTS, api.IssuedCertificate,
+    "renew_certificate", "POST", "/v1/renew", CLIENTS | BACKUP_TAKERS, api.IssuedCertificate,
     "Get a new certificate for the caller's identity.", api.RenewRequest)
 CREATE_USER = Route(
     "create_user", "POST", "/v1/users", OPERATORS, api.IssuedCertificate,
@@ -242,10 +250,10 @@ GET_AUDIT_LOG = Route(
     "List the latest administrative actions.", api.AuditQuery)
 
 CREATE_SNAPSHOT = Route(
-    "create_snapshot", "POST", "/v1/backup/snapshot", OPERATORS, bytes,
+    "create_snapshot", "POST", "/v1/backup/snapshot", BACKUP_TAKERS, bytes,
     "Download a consistent snapshot of the replicated state.")
 DOWNLOAD_BLOB = Route(
-    "download_blob", "GET", "/v1/backup/blobs/{blob}", OPERATORS, bytes,
+    "download_blob", "GET", "/v1/backup/blobs/{blob}", BACKUP_TAKERS, bytes,
     "Download a blob of a snapshot. Each backup request postpones deletions for 120 s.",
     api.BlobQuery)
 # fmt: on

@@ -10,7 +10,9 @@ from msgspec import Struct
 
 from lomara.protocol.errors import LomaraError
 
-Role = Literal["node", "operator", "monitor", "member", "site_admin", "box", "gateway", "fleet"]
+Role = Literal[
+    "node", "operator", "monitor", "backup", "member", "site_admin", "box", "gateway", "fleet"
+]
 
 NODE_AUTHORITY_NAME = "Lomara node CA"
 CLIENT_AUTHORITY_NAME = "Lomara client CA"

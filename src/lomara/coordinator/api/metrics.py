@@ -19,6 +19,8 @@ from lomara.coordinator.cells.status import add_cell_statuses, describe_cell
 from lomara.coordinator.cells.task_counts import TaskLoads, get_total_load
 from lomara.coordinator.replication.driver import Driver
 from lomara.coordinator.zones import assess_zones
+from lomara.core.state import ClusterState
+from lomara.core.tasks.storage_quotas import compute_reserved_bytes
 from lomara.leadership.controller import Controller
 from lomara.protocol import api
 from lomara.protocol.cell_api import CellStatus
@@ -117,6 +119,7 @@ class ApiMetrics(Collector):
         yield from collect_site_metrics(self.sites)
         yield from collect_gateway_metrics(self.gateways)
         yield from collect_version_metrics(status)
+        yield from _collect_storage_metrics(driver.controller.state)
         yield from _collect_task_metrics(
             driver.controller, self.cell_loads, is_leader=driver.is_leader
         )
@@ -128,6 +131,14 @@ class ApiMetrics(Collector):
                 "zone",
                 {x.name: x.can_be_lost for x in assess_zones(status.zones, cluster, self.voters)},
             )
+
+
+def _collect_storage_metrics(state: ClusterState) -> Iterator[Metric]:
+    for name, description, values in (
+        ("reserved", "What a tenant's tasks can come to keep.", compute_reserved_bytes(state)),
+        ("quota", "The limit on its reserved bytes.", state.storage_quotas),
+    ):
+        yield _create_gauges(f"tenant_{name}_bytes", description, "tenant", dict(values))
 
 
 def _collect_cell_metrics(cells: list[CellStatus]) -> Iterator[Metric]:

@@ -30,6 +30,7 @@ from lomara.coordinator.api.operations import cells as cell_operations
 from lomara.coordinator.api.operations import cluster as cluster_operations
 from lomara.coordinator.api.operations import credentials as credential_operations
 from lomara.coordinator.api.operations import gateways as gateway_operations
+from lomara.coordinator.api.operations import quotas as quota_operations
 from lomara.coordinator.api.operations import recovery as recovery_operations
 from lomara.coordinator.api.operations import sites as site_operations
 from lomara.coordinator.api.operations import statistics as statistics_operations
@@ -70,6 +71,7 @@ _QUERIES = (
     *cluster_operations.QUERIES,
     *credential_operations.QUERIES,
     *gateway_operations.QUERIES,
+    *quota_operations.QUERIES,
     *recovery_operations.QUERIES,
     *site_operations.QUERIES,
     *statistics_operations.QUERIES,
@@ -83,6 +85,7 @@ _ACTIONS = (
     *cell_operations.ACTIONS,
     *cluster_operations.ACTIONS,
     *credential_operations.ACTIONS,
+    *quota_operations.ACTIONS,
     *recovery_operations.ACTIONS,
     *site_operations.ACTIONS,
     *task_operations.ACTIONS,
@@ -236,7 +239,7 @@ class _ApiServer:
                 check_coordinator(self._node.cluster, identity)
             self._limiter.admit_request(identity, request.remote or "", time.monotonic())
             await self._local.refuse_if_revoked(identity)
-            if identity and identity.role in routes.USERS:
+            if identity and identity.role in routes.USERS | routes.BACKUP_TAKERS:
                 self._metrics.record_user(identity, get_peer_expiry_time(request))
             result = await handler(request, identity)
         except LomaraError as error:

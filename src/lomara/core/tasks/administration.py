@@ -32,6 +32,7 @@ from lomara.core.tasks.frozen import (
 )
 from lomara.core.tasks.retention import list_versions, release_archives, release_version
 from lomara.core.tasks.sites import apply_site_selection
+from lomara.core.tasks.storage_quotas import check_submission_storage, check_task_storage
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.merge_patches import is_same_spec
 from lomara.protocol.tasks import TaskStatus
@@ -65,6 +66,7 @@ def submit_task(context: Context, command: SubmitTask) -> None:
         _add_frozen_tensors(context, command)
         return
     check_submission_count(state)
+    check_submission_storage(state, spec, command.info, model.size)
     if not all(is_referenceable(state, blob) for blob in (model, command.frozen) if blob):
         raise LomaraError(
             "unavailable", f"the initial model was not stored on {state.copy_count} nodes in time"
@@ -173,6 +175,7 @@ def change_task(context: Context, command: ChangeTask) -> None:
     if task.status in ("cancelled", "finished"):
         _check_resumable(task, job, command.action)
         check_active_count(context.state)
+        check_task_storage(context.state, task, is_active=True)
         reopen_round(context.state, job)
     incumbent = find_rejoinable_job(context.state, task) if status == "running" else None
     task.status = status

@@ -17,6 +17,7 @@ from lomara.core.context import Context
 from lomara.core.jobs.demand import refresh_demand
 from lomara.core.site_state import Bundle
 from lomara.core.state import ClusterState
+from lomara.core.tasks.storage_quotas import check_storage_growth
 from lomara.protocol.eligibility import get_bundle_key
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.tasks import TaskSpec
@@ -44,7 +45,10 @@ def add_bundle(context: Context, command: AddBundle) -> None:
     others = [bundle for other, bundle in state.bundles.items() if other != digest]
     if sum(tenant in bundle.tenants for bundle in others) >= MAX_TENANT_BUNDLE_COUNT:
         raise LomaraError("too_large", f"tenant {tenant!r} has {MAX_TENANT_BUNDLE_COUNT} bundles")
-    if bundle := state.bundles.get(digest):
+    bundle = state.bundles.get(digest)
+    if bundle is None or tenant not in bundle.tenants:
+        check_storage_growth(state, tenant, command.archive.size)
+    if bundle:
         if not has_live_copies(state, bundle.blob_id):
             previous_id, bundle.blob_id = bundle.blob_id, _add_archive(state, command.archive)
             release_blob(context, previous_id)

@@ -41,6 +41,7 @@ from lomara.core.tasks.bundles import check_bundle
 from lomara.core.tasks.count_limits import check_active_count
 from lomara.core.tasks.retention import apply_retention
 from lomara.core.tasks.sites import apply_site_selection
+from lomara.core.tasks.storage_quotas import check_change_storage
 from lomara.core.updates.empty import readmit_refused_boxes
 from lomara.core.updates.limits import review_limits
 from lomara.protocol.api import TaskChange
@@ -267,8 +268,12 @@ def update_task(context: Context, task: Task, patch: Patch, from_version: int | 
     plan = plan_change(state, task, patch, from_version)
     if task.status == "finished" and plan.spec.max_versions != task.spec.max_versions:
         check_active_count(state)
-    for name, changes in plan.patches.items():
-        member, change = state.tasks[name], TaskChange(plan.from_version, changes, state.time)
+    changes = {
+        name: TaskChange(plan.from_version, x, state.time) for name, x in plan.patches.items()
+    }
+    check_change_storage(state, changes)
+    for name, change in changes.items():
+        member = state.tasks[name]
         member.pending_changes = insert_change(member.pending_changes, change)
     job = state.jobs[task.job]
     record_ranking(task, plan.spec)

@@ -5,6 +5,7 @@ from lomara.core.context import Context
 from lomara.core.evaluations.panels import list_candidates
 from lomara.core.evaluations.ranking import is_open, update_candidates
 from lomara.core.state import Task, Version, VersionArchive
+from lomara.core.tasks.storage_quotas import check_task_storage
 from lomara.protocol.errors import LomaraError
 
 MAX_VERSION_RECORD_COUNT = 1000
@@ -147,5 +148,7 @@ def pin_version(context: Context, task: Task, number: int, is_pinned: bool) -> N
             "too_large",
             f"task {task.spec.name!r} has {MAX_PINNED_COUNT} pinned versions; unpin some",
         )
+    if is_pinned and not version.is_pinned:
+        check_task_storage(context.state, task, not task.has_ended, added_pin_count=1)
     version.is_pinned = is_pinned
     apply_retention(context, task)

@@ -1,0 +1,26 @@
+"""Operations on the tenants' storage quotas."""
+
+from lomara.coordinator.api.access import can_access_tenant
+from lomara.coordinator.api.calls import Action, Call, Change, Query
+from lomara.coordinator.api.name_validation import check_tenant_exists
+from lomara.core.commands import SetStorageQuota
+from lomara.core.tasks.storage_quotas import compute_reserved_bytes
+from lomara.protocol.quota_api import QuotaList, QuotaRequest, TenantQuota
+
+
+def list_quotas(call: Call) -> QuotaList:
+    quotas, reserved = call.state.storage_quotas, compute_reserved_bytes(call.state)
+    names = (x for x in sorted({*quotas, *reserved}) if can_access_tenant(call.identity, x))
+    return QuotaList([TenantQuota(name, quotas.get(name), reserved[name]) for name in names])
+
+
+def set_quota(call: Call) -> Change:
+    tenant, request = call.parameters["tenant"], call.decode_body(QuotaRequest)
+    if not request.force and tenant not in call.state.storage_quotas:
+        check_tenant_exists(call.state, tenant)
+    command = SetStorageQuota(tenant, request.storage_bytes)
+    return Change([command], tenant, f"storage_bytes={request.storage_bytes}")
+
+
+QUERIES: tuple[Query, ...] = (list_quotas,)
+ACTIONS: tuple[Action, ...] = (set_quota,)

@@ -1,0 +1,1 @@
+"""Backups in an S3-compatible object store."""
