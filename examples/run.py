@@ -29,9 +29,17 @@ def load_policy(example: Path) -> dict[str, Any]:
     return tomllib.loads((example / "policy.toml").read_text())
 
 
-def prepare_boxes(example: Path, directory: Path) -> list[Path]:
+def list_box_sites(example: Path) -> list[str]:
+    """Return the site of each box. An example with several has them in sites.txt."""
+    if (path := example / "sites.txt").exists():
+        return path.read_text().split()
+    return ["example-hospital"] * load_policy(example).get("privacy", {}).get(
+        "min_boxes", BOX_COUNT
+    )
+
+
+def prepare_boxes(example: Path, directory: Path, box_count: int) -> list[Path]:
     """Return each box's directory, with any data that the example's prepare_site.py writes."""
-    box_count = load_policy(example).get("privacy", {}).get("min_boxes", BOX_COUNT)
     directories = [directory / str(index) for index in range(box_count)]
     for box_directory in directories:
         box_directory.mkdir()
@@ -75,7 +83,7 @@ def main() -> int:
     try:
         with Client(retry_seconds=RETRY_SECONDS) as client:
             delete_previous_tasks(client, example)
-            token = client.admin.create_site_token("example-hospital").token
+            tokens = [client.admin.create_site_token(x).token for x in list_box_sites(example)]
     except LomaraError as error:
         sys.exit(f"error: {error}\nThe examples need a running cluster, as from `lomara up`.")
     with contextlib.ExitStack() as stack:
@@ -86,8 +94,8 @@ def main() -> int:
             processes.append(stack.enter_context(process))
             stack.callback(process.terminate)
 
-        for index, box_directory in enumerate(prepare_boxes(example, directory)):
-            supervise(start_agent(example, box_directory, index, token))
+        for index, box_directory in enumerate(prepare_boxes(example, directory, len(tokens))):
+            supervise(start_agent(example, box_directory, index, tokens[index]))
         supervise(subprocess.Popen([sys.executable, str(example / "submit.py")]))
         # An agent exits only on an error, which would leave submit.py waiting.
         while True:

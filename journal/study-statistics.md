@@ -1,4 +1,4 @@
-# Site selection and pooled statistics
+# Site selection, pooled statistics and forks
 
 ## Telling one site's boxes from another's
 
@@ -27,3 +27,14 @@ A mean of the boxes' AUROCs gave 0.833 where the pooled value was 0.811, because
   round trip through zlib for each result.
 - **A withheld array is still an answer.** Otherwise a task that only evaluates would lease a small box forever.
 - **Suppressing small cells** would empty most of a score histogram, so `min_count` applies to the box's samples.
+
+## One privacy budget for a task and its forks
+
+| Option | Problem |
+| --- | --- |
+| One counter that every seal decrements | A cell could acknowledge updates for a round that a sibling has just made unaffordable |
+| Reservations that end with their task | Every resumption, extension and recovery needs the check, and a deletion must keep the spent count |
+| A fork takes its versions from its parent's `last_version` for good (chosen) | A cancelled fork's remainder serves only its own forks |
+
+The chosen rule reuses the limit that rounds, cells, changes and restores already obey. Early stopping lowers the same limit.
+It does not rewrite `max_versions`, so the submitted task file still equals the spec.

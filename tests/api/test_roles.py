@@ -99,6 +99,7 @@ PERMITTED_CALLERS = {
     "submit_task": "operator member",
     "split_family": "operator member",
     "update_task": "operator member",
+    "fork_task": "operator member",
     "preview_recovery": "operator member",
     "recover_task": "operator member",
     "pin_version": "operator member",
@@ -142,6 +143,7 @@ async def prepare_requests(cluster):
         "set_quota": {"storage_bytes": 10**12},
         "recover_task": {"accept_data_loss": True},
         "update_task": {"changes": {"config": {"rates": [1, 2]}}},
+        "fork_task": {"name": "xray-fork"},
         "split_family": {"groups": [["ct"]]},
         "download_blob": {"digest": blob.digest, "size": blob.size},
     }

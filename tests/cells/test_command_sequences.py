@@ -47,6 +47,8 @@ class CellSequence(CommandSequence):
         try:
             if isinstance(command, commands.RecoverTask) and command.task in state.tasks:
                 self.cluster.record_recovery(state, command.task)
+            elif isinstance(command, commands.PublishRound):
+                self.cluster.record_version(state, state.jobs[command.result.job])
             self.leader.apply(command)
         except LomaraError:
             pass

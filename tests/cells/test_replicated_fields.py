@@ -22,7 +22,8 @@ ROOT_FIELDS = {
     Job: "optimizer_state_id optimizer_members stored_base_versions may_have_statistics "
     "recent_staleness summaries trunk_id is_minimum_raised remote_sums",
     Task: "changes site_metrics splits dominant_box was_paused rankings initial_digest "
-    "has_replaced_trunk initial_weight is_released archives",
+    "has_replaced_trunk initial_weight is_released archives parent stop_version "
+    "stopping_start_version",
     Round: "due_time duplicate_count awaited_cells",
 }
 

@@ -125,7 +125,7 @@ def _validate_references(state: ClusterState) -> None:
         expected.update(lease.model_id for lease in box.leases.values())
     for task in state.tasks.values():
         for version in task.kept_versions + task.versions:
-            expected.update((version.model_id, version.manifest_id))
+            expected.update((version.model_id, version.manifest_id, version.optimizer_state_id))
         expected.update(archive.blob_id for archive in task.archives)
     for job in state.jobs.values():
         expected.update((job.model_id, job.optimizer_state_id, job.trunk_id, job.keyframe_id))

@@ -2,7 +2,7 @@
 
 from collections import Counter
 from collections.abc import Iterator, Sequence
-from itertools import combinations
+from itertools import combinations, pairwise
 
 import numpy as np
 import pytest
@@ -83,6 +83,8 @@ def get_tolerance(spec: Json, version: VersionRecord, name: str) -> float:
 
 def compare_tensors(record: RunRecord, task: str) -> Iterator[str]:
     models = [create_model(record.seed, task), *TaskReference(record, task).compute_versions()]
+    if parent := record.tasks[task].parent:
+        models[0] = record.tasks[parent[0]].versions[parent[1]].tensors
     for number, version in enumerate(record.tasks[task].versions):
         for name, initial in models[0].items():
             actual = version.tensors[name]
@@ -196,7 +198,25 @@ def compare_best_version(record: RunRecord, task: str) -> Iterator[str]:
         yield f"the best version is {best}, for the losses {losses}"
 
 
+def compare_last_version(record: RunRecord, task: str) -> Iterator[str]:
+    """With early_stopping_versions = 1, the first version that is no better ends the task.
+
+    The open round may still publish, and evaluations may lag by any number of versions.
+    """
+    spec, versions = record.tasks[task].spec, record.tasks[task].versions
+    earliest = latest = spec["max_versions"]
+    if spec.get("early_stopping_versions"):
+        key = "evaluation" if spec.get("evaluation_box_count") else "metrics"
+        losses = [(x.info["number"], x.info[key]["loss"]) for x in versions if x.info[key]]
+        worse = (number for (_, loss), (number, later) in pairwise(losses) if later >= loss)
+        earliest = next(worse, earliest)
+        latest = min(latest, earliest + 1) if key == "metrics" else latest
+    if not earliest <= len(versions) - 1 <= latest:
+        yield f"the last version is {len(versions) - 1}; expected {earliest} to {latest}"
+
+
 TASK_COMPARISONS = (
+    compare_last_version,
     compare_manifests,
     compare_tensors,
     compare_metrics,

@@ -190,6 +190,10 @@ FACTORS = {
             keys={"min_work_fraction": 0.5, "max_work_fraction": 3},
         ),
     },
+    "fork": {
+        "unforked": Feature(lambda record: "fork" not in record.tasks),
+        "forked": Feature(lambda record: len(record.tasks["fork"].versions) > 1, fork_version=6),
+    },
     "sample_limit": {
         "uncapped": Feature(require_effect("max_sample_count", 50)),
         "capped": Feature(require_effect("max_sample_count", 1000), keys={"max_sample_count": 50}),

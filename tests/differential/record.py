@@ -22,6 +22,8 @@ class TaskRecord:
     versions: list[VersionRecord]
     pending_leases: list[str]
     best_version: int
+    parent: tuple[str, int] | None = None  # The task and the version of a fork.
+    has_parent_state: bool = False
 
     def list_updates(self) -> list[Json]:
         return [update for version in self.versions for update in version.manifest["updates"]]

@@ -7,6 +7,7 @@ and each version from the published earlier ones, so that rounding errors do not
 import math
 from collections.abc import Iterator
 from fnmatch import fnmatchcase
+from itertools import islice
 from statistics import fmean
 from typing import NamedTuple
 
@@ -97,10 +98,16 @@ class TaskReference:
         self._residuals: dict[tuple[str, str], np.ndarray] = {}  # By box and tensor.
         self._moments: dict[str, tuple[np.ndarray, np.ndarray]] = {}
         self._recent_staleness = 0.0
+        self._version_residuals: Tensors = {}
+        if record.tasks[task].has_parent_state:
+            name, number = record.tasks[task].parent
+            parent = TaskReference(record, name)
+            list(islice(parent.compute_versions(), number))
+            self._moments, self._recent_staleness = parent._moments, parent._recent_staleness
+            self._version_residuals = parent._version_residuals
 
     def compute_versions(self) -> Iterator[Tensors]:
         """Yield versions 1 and later, in float64, before integers or patches are rounded."""
-        version_residuals: Tensors = {}
         for number, previous in enumerate(self._versions[:-1], 1):
             updates = list_updates(self._record, self._task, number)
             staleness = np.average(
@@ -109,11 +116,12 @@ class TaskReference:
             )
             self._recent_staleness = max(staleness, 0.9 * self._recent_staleness)
             exact = {
-                name: self._compute_tensor(name, tensor, updates) + version_residuals.get(name, 0)
+                name: self._compute_tensor(name, tensor, updates)
+                + self._version_residuals.get(name, 0)
                 for name, tensor in previous.tensors.items()
             }
             version = self._versions[number]
-            version_residuals = {
+            self._version_residuals = {
                 x: exact[x] - version.tensors[x] for x in get_rounding_steps(version)
             }
             yield exact

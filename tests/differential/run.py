@@ -46,6 +46,7 @@ class Case:
     optimizer: Json = field(default_factory=dict)
     site_lags: dict[str, int] = field(default_factory=dict)  # The versions that a lease lasts.
     has_held_out_site: bool = False
+    fork_version: int | None = None  # Of the first task, which is forked once it has finished.
     node_count: int = 3
     cell_count: int = 1
     gateway_policies: dict[str, Json] = field(default_factory=dict)  # By site.
@@ -106,9 +107,12 @@ def run_case(case: Case, directory: Path) -> RunRecord:
         client.submit_tasks([(spec, create_model(case.seed, spec.name)) for spec in specs])
         _pace_training(case, cluster, client, marker_directory)
         wait_until(lambda: all(client.admin.get_site_cell(x).target_cell is None for x in SITES))
+        tasks = {name: _read_task(case.create_spec(name), client) for name in case.task_names}
+        if case.fork_version is not None:
+            tasks["fork"] = _run_fork(case, client, marker_directory)
         return RunRecord(
             case.seed,
-            {name: _read_task(case, client, name) for name in case.task_names},
+            tasks,
             {lease for box in BOX_NAMES for lease in _read_receipts(directory / box)},
             [boxes for gateway in gateways for boxes in gateway.list_sent_sums()],
             {site: client.admin.get_site_cell(site).cell for site in SITES},
@@ -154,8 +158,23 @@ def _wait_for_version(client: Client, task: str, number: int) -> None:
     wait_until(lambda: client.get_version(task).number >= number, interval=0.02)
 
 
-def _read_task(case: Case, client: Client, task: str) -> TaskRecord:
-    spec, versions = case.create_spec(task), []
+def _run_fork(case: Case, client: Client, marker_directory: Path) -> TaskRecord:
+    """Its rounds are synchronous and complete, so its versions' losses are comparable."""
+    changes = {"max_versions": 4, "early_stopping_versions": 1, "max_staleness": 0}
+    changes |= {"min_updates": len(BOX_NAMES), "target_updates": len(BOX_NAMES)}
+    for site, number in product(SITES, range(changes["max_versions"])):
+        get_marker_path(marker_directory, "fork", site, number).touch()
+    parent = case.task_names[0], case.fork_version
+    is_merged = "+" in client.get_version(*parent).job
+    client.fork_task(parent[0], "fork", changes, version=parent[1], reset_optimizer=is_merged)
+    client.wait_for_task("fork", timeout_seconds=60, poll_seconds=0.05)
+    record = _read_task(case.create_spec("fork") | changes, client)
+    record.parent, record.has_parent_state = parent, bool(case.optimizer) and not is_merged
+    return record
+
+
+def _read_task(spec: Json, client: Client) -> TaskRecord:
+    task, versions = spec["name"], []
     expected_count = spec.get("evaluation_box_count", 0)
     wait_until(lambda: client.get_version(task).evaluation_count >= expected_count)
     client.wait_for_task(task, timeout_seconds=60, poll_seconds=0.05)

@@ -10,6 +10,7 @@ from lomara.core.boxes.site_rules import get_site_rules
 from lomara.core.leases.lifecycle import get_job_leases
 from lomara.core.state import AuditEntry, ClusterState, EnrolmentToken, Refusal
 from lomara.core.tasks.archives import select_archive_records
+from lomara.core.tasks.forks import create_fork_spec
 from lomara.leadership.controller import Controller
 from lomara.protocol import link
 from lomara.protocol.box import Capacity, Evaluation, Hello, Release, Resolve
@@ -73,6 +74,14 @@ PATCHED_VALUES = SUBMITTED_VALUES | {
     "privacy": [PRIVACY, None],
     "config": [*CONFIGS, {"rate": None}, None, {"seed": 2**127}],
     "best_metric": [None, "loss", "recall"],
+    "early_stopping_versions": [None, 1],
+    "min_sites": [1, 2],
+    "sites": [None, ["site", "site1"], ["!site0"]],
+    "evaluation_sites": [None, ["site", "site2"]],
+    "arrays": [{}, {"counts": [2]}],
+    "max_work_fraction": [1.0, 2.0],
+    "memory_mb": [0, 1000],
+    "gpus": [0, 1],
 }
 
 
@@ -126,6 +135,7 @@ class CommandSequence:
             self.set_weight: 2,
             self.split_job: 1,
             self.pin_version: 1,
+            self.fork_task: 2,
             self.archive_versions: 2,
             self.lose_blobs: 2,
             self.change_bundles: 1,
@@ -324,6 +334,16 @@ class CommandSequence:
         names = self.random.choice([TASKS, *(job.tasks for job in self.state.jobs.values())])
         names, index = self.random.sample(names, len(names)), self.random.randrange(len(names))
         self.request(commands.SplitJob(list(filter(None, (names[:index], names[index:])))))
+
+    def fork_task(self):
+        parent, name = self.random.choice(TASKS), self.random.choice(TASKS)
+        if task := self.state.tasks.get(parent):
+            changes = {"best_metric": "loss", "early_stopping_versions": 1}
+            spec = create_fork_spec(
+                task, name, {"max_versions": 1} if task.spec.privacy else changes
+            )
+            number, task_id = self.choose_version(parent, (-3, 1)), f"{next(self.counter)}-id"
+            self.request(commands.ForkTask(parent, number, spec, task_id, self.draw_bool(0.3)))
 
     def pin_version(self):
         name = self.random.choice(TASKS)

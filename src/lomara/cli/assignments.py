@@ -9,7 +9,7 @@ from collections.abc import Callable, Mapping, Sequence
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.merge_patches import Patch
 
-_TABLE_KEYS = ("config", "optimizer", "privacy")
+_TABLE_KEYS = ("config", "optimizer", "privacy", "arrays")
 _NAME_KEYS = ("trainer", "bundle", "best_metric")  # A digest may look like a number.
 _OPENING_QUOTE = re.compile(r"""(^|\.)\s*["']""")  # As a task file has a key with a dot.
 # A word needs no quotes, unless another language spells a Boolean or a missing value that way.

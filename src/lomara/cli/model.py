@@ -131,6 +131,21 @@ def export_tensorboard(
     print_result(as_json, {"task": task, "path": str(path)}, f"Wrote the metrics to {path}.")
 
 
+@app.command("mlflow")
+def export_mlflow(
+    task: TaskArgument,
+    tracking_uri: Annotated[
+        str | None, typer.Option(help="Default: MLFLOW_TRACKING_URI, or else MLflow's own.")
+    ] = None,
+    experiment: Annotated[str | None, typer.Option(help="Default: the tenant's name.")] = None,
+    profile: ProfileOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Export the spec and each version's metrics as an MLflow run, replacing an earlier export."""
+    run_id = create_client(profile).export_mlflow(task, tracking_uri, experiment)
+    print_result(as_json, {"task": task, "run_id": run_id}, f"Wrote the MLflow run {run_id}.")
+
+
 @app.command("manifest")
 def show_manifest(
     task: TaskArgument,

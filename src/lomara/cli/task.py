@@ -8,6 +8,7 @@ from typing import Annotated
 import msgspec
 import typer
 
+from lomara.cli.experiments import compare_tasks, fork_task
 from lomara.cli.options import JsonOption, ProfileOption, TaskArgument
 from lomara.cli.output import (
     create_client,
@@ -129,10 +130,12 @@ def _describe_rate(task: TaskDetail) -> dict[str, str]:
 def _describe_task(task: TaskDetail) -> dict[str, object]:
     open_round, share = task.open_round, task.share
     min_box_count = max(open_round.min_box_count, task.spec.min_updates)
+    missing_site_count = open_round.missing_site_count if task.status == "running" else 0
     return {
         "task": task.name,
         "tenant": task.tenant,
         "status": task.status,
+        **_describe_experiment(task),
         "weight": task.weight,
         "merged with": [name for name in task.group if name != task.name],
         "version": f"{task.latest.number} ({format_size(task.latest.size)})",
@@ -150,7 +153,7 @@ def _describe_task(task: TaskDetail) -> dict[str, object]:
             for key in ("sites", "evaluation_sites")
             if (value := getattr(task.spec, key))
         },
-        **({"missing sites": count} if (count := open_round.missing_site_count) else {}),
+        **({"missing sites": missing_site_count} if missing_site_count else {}),
         "round": f"{open_round.box_count} boxes (minimum {min_box_count}), "
         f"open for {task.cluster_time - open_round.open_time:.0f} s of "
         f"{task.spec.round_seconds:g} s, {open_round.abort_count} aborted",
@@ -175,6 +178,15 @@ def _describe_task(task: TaskDetail) -> dict[str, object]:
         "last rejection": task.last_rejection,
         **_describe_boxes(task),
     }
+
+
+def _describe_experiment(task: TaskDetail) -> dict[str, str]:
+    fields = {}
+    if task.stop_version is not None:
+        fields["stopped early"] = f"at version {task.stop_version}"
+    if task.parent:
+        fields["forked from"] = f"version {task.parent.version} of {task.parent.task}"
+    return fields
 
 
 def _describe_boxes(task: TaskDetail) -> dict[str, str]:
@@ -358,3 +370,5 @@ def split_tasks(
 
 
 app.command("arrays")(show_arrays)
+app.command("fork")(fork_task)
+app.command("compare")(compare_tasks)

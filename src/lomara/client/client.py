@@ -14,12 +14,14 @@ import msgspec
 
 from lomara.client.administration import Administration
 from lomara.client.bundles import Bundles
+from lomara.client.comparison import Comparison, compare_tasks
 from lomara.client.session import Response, Session, decode_reply
 from lomara.client.sites import Site
 from lomara.client.specs import SpecSource, compare_specs, convert_changes, load_spec
 from lomara.protocol import api, routes, statistics_api, usage_api
 from lomara.protocol.clock import ClusterClock
 from lomara.protocol.errors import LomaraError
+from lomara.protocol.experiments_api import ForkRequest
 from lomara.protocol.gateway_api import GatewayStatus
 from lomara.protocol.limits import describe_excess
 from lomara.protocol.recovery_api import RecoveryRequest, TaskRecovery
@@ -198,6 +200,35 @@ class Client:
         response = self.session.call(routes.UPDATE_TASK, request, task=task)
         return msgspec.structs.replace(response, warnings=[*response.warnings, *warnings])
 
+    def fork_task(
+        self,
+        task: str,
+        name: str,
+        changes: Mapping[str, object] | None = None,
+        *,
+        version: VersionSelector = "latest",
+        reset_optimizer: bool = False,
+    ) -> api.SubmitResponse:
+        """Start task `name` from a retained version and its optimizer state, as its version 0.
+
+        It has the spec of `task` with `changes`, as in update_task, and shares its privacy budget.
+        """
+        request = ForkRequest(name, version, convert_changes(changes or {}), reset_optimizer)
+        return self.session.call(routes.FORK_TASK, request, task=task)
+
+    def compare_tasks(
+        self,
+        tasks: str | Sequence[str],
+        metric: str | None = None,
+        *,
+        mode: Literal["min", "max"] | None = None,
+        version: Literal["best", "latest"] = "best",
+    ) -> Comparison:
+        """Rank tasks, given by name or fnmatch pattern. The default metric is their best_metric."""
+        return compare_tasks(
+            self, [tasks] if isinstance(tasks, str) else tasks, metric, mode, version
+        )
+
     def list_site_metrics(self, task: str, version: int | None = None) -> list[api.SiteMetrics]:
         """List each site's latest metrics, or with its evaluation of a retained `version`."""
         query = api.SiteMetricsQuery(version)
@@ -318,16 +349,28 @@ class Client:
         """Write the task's metrics as the run directory/task, and return that path."""
         from lomara.client.tensorboard import write_events
 
-        versions, status, now = self.list_versions(task), self.get_status(), time.time()
-
-        def get_wall_time(cluster_time: float) -> float:
-            return now - ClusterClock(status.time_scale).to_real_seconds(
-                status.cluster_time - cluster_time
-            )
-
         run_directory = expand_path(directory) / task
-        write_events(run_directory, versions, get_wall_time)
+        write_events(run_directory, self.list_versions(task), self._create_time_converter())
         return run_directory
+
+    def export_mlflow(
+        self, task: str, tracking_uri: str | None = None, experiment: str | None = None
+    ) -> str:
+        """Write the task's spec and metrics as an MLflow run, and return the run's ID.
+
+        The defaults are MLflow's own tracking URI, and an experiment named after the tenant.
+        """
+        from lomara.client.mlflow import write_run
+
+        detail, versions = self.get_task(task), self.list_versions(task)
+        experiment = experiment or detail.tenant
+        return write_run(tracking_uri, experiment, detail, versions, self._create_time_converter())
+
+    def _create_time_converter(self) -> Callable[[float], float]:
+        """Return a function from cluster time to Unix time."""
+        status, now = self.get_status(), time.time()
+        clock = ClusterClock(status.time_scale)
+        return lambda cluster_time: now - clock.to_real_seconds(status.cluster_time - cluster_time)
 
     def watch_task(
         self,
@@ -428,7 +471,11 @@ def _has_ended(detail: api.TaskDetail) -> bool:
     # A cancelled task still publishes its uploaded updates if they meet the minimum.
     open_round, spec = detail.open_round, detail.spec
     max_box_count = open_round.box_count + open_round.open_update_count
-    last_versions = (spec.max_versions, detail.privacy and detail.privacy.last_version)
+    last_versions = (
+        spec.max_versions,
+        detail.stop_version,
+        detail.privacy and detail.privacy.last_version,
+    )
     return (
         detail.status == "cancelled"
         and detail.running_count == 0

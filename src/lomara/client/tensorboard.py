@@ -25,13 +25,13 @@ def write_events(
         with SummaryWriter(str(directory), filename_suffix=_FILE_SUFFIX) as writer:
             for version in versions:
                 wall_time = get_wall_time(version.publish_time)
-                for tag, value in _list_scalars(version).items():
+                for tag, value in list_scalars(version).items():
                     writer.add_scalar(tag, value, version.number, wall_time)
     except OSError as error:
         raise LomaraError("invalid", f"cannot write {directory}: {error.strerror}") from error
 
 
-def _list_scalars(version: VersionInfo) -> dict[str, float]:
+def list_scalars(version: VersionInfo) -> dict[str, float]:
     scalars = {f"training/{name}": value for name, value in version.metrics.items()}
     scalars |= {f"evaluation/{name}": value for name, value in version.evaluation.items()}
     for tag, count in version.non_finite_counts.items():

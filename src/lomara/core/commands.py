@@ -203,6 +203,16 @@ class SubmitTask(Tagged):
     whole_model: FileInfo | None = None  # With them.
 
 
+class ForkTask(Tagged):
+    """Repeating it succeeds and changes nothing, until the fork has ended or changed."""
+
+    parent: str
+    version: int
+    spec: TaskSpec
+    task_id: str
+    reset_optimizer: bool = False
+
+
 class ChangeTask(Tagged):
     task: str
     action: TaskAction
@@ -351,6 +361,7 @@ Command = (
     | SetQuotas
     | SetMedians
     | SubmitTask
+    | ForkTask
     | ChangeTask
     | UpdateTask
     | RecoverTask

@@ -25,7 +25,17 @@ from lomara.core.rounds import direct, publication
 from lomara.core.rounds import sealing as rounds
 from lomara.core.state import Worker
 from lomara.core.tasks import administration as tasks
-from lomara.core.tasks import archives, bundles, changes, privacy, recovery, retention, usage
+from lomara.core.tasks import (
+    archives,
+    bundles,
+    changes,
+    early_stopping,
+    forks,
+    privacy,
+    recovery,
+    retention,
+    usage,
+)
 from lomara.core.updates import commit as updates
 from lomara.protocol import link
 from lomara.protocol.box import Evaluation, Extend, Release
@@ -66,6 +76,7 @@ def apply_command(context: Context, command: commands.Command) -> None:
                 review_time = job.evaluation_review_time
                 if review_time is not None and review_time <= state.time:
                     demand.refresh_evaluations(context, job)
+                    early_stopping.stop_if_not_improving(context, job)
                 if job.demand == "none" and is_dormant(state, job):
                     state.dormant_jobs.add(job.name)
         case commands.StartEpoch(epoch, leader):
@@ -121,6 +132,8 @@ def apply_command(context: Context, command: commands.Command) -> None:
             membership.assign_site(context, site, cell)
         case commands.SubmitTask():
             tasks.submit_task(context, command)
+        case commands.ForkTask():
+            forks.fork_task(context, command)
         case commands.ChangeTask():
             tasks.change_task(context, command)
             _review_queued_leases(context, command.task)

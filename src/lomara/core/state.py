@@ -22,7 +22,7 @@ from lomara.core.leases import states
 from lomara.core.leases.states import CapacityState, ResultState
 from lomara.core.site_state import Bundle, TaskRecord
 from lomara.core.updates.norm_sample import NormSample
-from lomara.protocol.api import DominantBox, ErrorSource, Split, TaskChange
+from lomara.protocol.api import DominantBox, ErrorSource, Parent, Split, TaskChange
 from lomara.protocol.box import Capacity
 from lomara.protocol.cells import ROOT_CELL
 from lomara.protocol.clock import ClusterClock, get_cluster_clock
@@ -352,7 +352,7 @@ class Job(Struct):
     @property
     def missing_site_count(self) -> int:
         """How many further sites min_sites requires of the open round."""
-        if self.spec.min_sites == 1:
+        if self.spec.min_sites == 1 or self.spec.max_versions == 0:
             return 0
         return max(0, self.spec.min_sites - len(self.open_round.all_sites))
 
@@ -454,6 +454,9 @@ class Version(Struct):
     has_earlier_evaluations: bool = False  # Counted or pending when the settings changed.
     # Of the boxes in `evaluation`, by site and then name. Deleted with the model.
     site_arrays: dict[str, dict[str, ArraySum]] = {}
+    # For a fork, if the optimizer has moments and the job is not merged. Deleted with the model.
+    optimizer_state_id: str | None = None
+    recent_staleness: float = 0.0  # The job's, after this version.
 
 
 class VersionArchive(Record):
@@ -512,6 +515,9 @@ class Task(Struct):
     panel: Panel = field(default_factory=Panel)
     is_released: bool = False  # A member of a merge family that other cells may have trained.
     archives: list[VersionArchive] = []
+    parent: Parent | None = None
+    stop_version: int | None = None  # Its last version, once early stopping has decided that.
+    stopping_start_version: int = 0  # Early stopping counts only the versions after this one.
 
     @property
     def has_ended(self) -> bool:

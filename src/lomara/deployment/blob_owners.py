@@ -21,6 +21,7 @@ def _list_task_blobs(state: ClusterState, task: Task) -> Iterator[tuple[str | No
     for version in (*task.kept_versions, *task.versions):
         yield version.model_id, f"version {version.number}"
         yield version.manifest_id, f"manifest {version.number}"
+        yield version.optimizer_state_id, "optimizer state"
     yield get_frozen_blob_id(state, task), "frozen tensors"
     for archive in task.archives:
         yield archive.blob_id, f"records {archive.first_number} to {archive.last_number}"

@@ -327,8 +327,18 @@ class TaskChange(Struct):
     request_time: float
 
 
+class Parent(Struct):
+    """The task from which a fork continues. It may have been deleted."""
+
+    task: str
+    task_id: str
+    version: int  # The fork's version 0.
+    version_offset: int  # The versions that all its ancestors trained for that model.
+    origin: str  # Identifies the submitted task from which it descends, whose budget it shares.
+
+
 class PrivacyStatus(Struct):
-    epsilon: float  # Spent so far, at the spec's delta.
+    epsilon: float  # Spent so far, with the tasks that share its budget, at the spec's delta.
     noise_multiplier: float
     last_version: int  # The last one within the budget.
 
@@ -376,6 +386,8 @@ class TaskDetail(TaskSummary):
     changes: list[TaskChange] = []  # The latest ones that `spec` includes.
     pending_changes: list[TaskChange] = []
     best_version: int | None = None
+    parent: Parent | None = None
+    stop_version: int | None = None  # Where early_stopping_versions has ended it, or is about to.
     is_evaluating: bool = False  # Some version awaits a box that has not failed repeatedly.
     undecided_versions: list[int] = []  # Retained, because they may yet prove better.
     panel_site_counts: dict[str, int] = {}  # The boxes that evaluate its versions, by site.

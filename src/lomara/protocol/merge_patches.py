@@ -1,6 +1,6 @@
 """Changes to a task's spec, as JSON merge patches (RFC 7396): null restores a key's default."""
 
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from typing import Any
 
 import msgspec
@@ -29,8 +29,13 @@ FIXED_KEYS = (
 )
 
 
-def apply_patch(spec: TaskSpec, patch: Mapping[str, Any]) -> TaskSpec:
-    """Return the changed spec, or raise LomaraError with the key that is wrong."""
+def apply_patch(
+    spec: TaskSpec, patch: Mapping[str, Any], free_keys: Collection[str] = ()
+) -> TaskSpec:
+    """Return the changed spec, or raise LomaraError with the key that is wrong.
+
+    The patch may also change free_keys, which are otherwise fixed.
+    """
     table = msgspec.to_builtins(spec)
     if patch.get("trainer") or patch.get("bundle"):
         table["trainer"] = table["bundle"] = None
@@ -38,7 +43,11 @@ def apply_patch(spec: TaskSpec, patch: Mapping[str, Any]) -> TaskSpec:
     # A misspelled key whose value is null would vanish when the patch is applied.
     unknown = {key: 0 for key in patch if key not in TaskSpec.__struct_fields__}
     changed = convert_table(_patch_table(table, patch) | unknown, TaskSpec, source)
-    fixed_keys = [key for key in FIXED_KEYS if getattr(changed, key) != getattr(spec, key)]
+    fixed_keys = [
+        key
+        for key in FIXED_KEYS
+        if key not in free_keys and getattr(changed, key) != getattr(spec, key)
+    ]
     if changed.optimizer.buffer_tensors != spec.optimizer.buffer_tensors:
         fixed_keys.append("optimizer.buffer_tensors")
     if fixed_keys:
@@ -46,7 +55,7 @@ def apply_patch(spec: TaskSpec, patch: Mapping[str, Any]) -> TaskSpec:
             "invalid",
             f"{source}: key `{fixed_keys[0]}` cannot change; submit the pulled model as a new task",
         )
-    if changed.weight != spec.weight:
+    if changed.weight != spec.weight and "weight" not in free_keys:
         raise LomaraError("invalid", f"{source}: set key `weight` with `lomara weight task`")
     return changed
 

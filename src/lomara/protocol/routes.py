@@ -7,6 +7,7 @@ from urllib.parse import quote
 from lomara.protocol import (
     api,
     cell_api,
+    experiments_api,
     gateway_api,
     quota_api,
     recovery_api,
@@ -107,6 +108,10 @@ RESUME_TASK = Route(
 UPDATE_TASK = Route(
     "update_task", "POST", "/v1/tasks/{task}/changes", RESEARCHERS, api.UpdateResponse,
     "Change a task's spec from a version on, or extend a finished task.", api.UpdateRequest)
+FORK_TASK = Route(
+    "fork_task", "POST", "/v1/tasks/{task}/forks", RESEARCHERS, api.SubmitResponse,
+    "Start a new task from a retained version and its optimizer state.",
+    experiments_api.ForkRequest)
 PREVIEW_RECOVERY = Route(
     "preview_recovery", "GET", "/v1/tasks/{task}/recovery", RESEARCHERS, recovery_api.TaskRecovery,
     "List what a recovery of the task would discard now.")

@@ -120,6 +120,8 @@ class TaskSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     evaluation_sites: SiteSelection | None = None  # None: as `sites`.
     min_sites: PositiveInt = 1  # The least number of distinct sites in a version.
     arrays: ArrayShapes = {}  # Those that `evaluate` may return, which are summed.
+    # Finish once best_metric has not improved for this many versions.
+    early_stopping_versions: Annotated[int, Meta(ge=1, le=1000)] | None = None
 
     def __post_init__(self) -> None:
         if self.bits_per_parameter is not None and self.encoding != "quantized":
@@ -139,6 +141,11 @@ class TaskSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
             )
         self._check_sites()
         self._check_arrays()
+        if self.early_stopping_versions and (self.best_metric is None or self.merge_family):
+            raise ValueError(
+                "key `early_stopping_versions`: expected only with a best_metric, and without "
+                "merge_family, whose tasks end together"
+            )
         if self.best_metric not in (None, *STANDARD_SCALARS, *self.scalars):
             raise ValueError("key `best_metric`: expected loss, accuracy or a name in `scalars`")
         if self.best_metric not in (None, *STANDARD_SCALARS) and self.best_mode is None:
@@ -149,11 +156,10 @@ class TaskSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
         validate_selection("evaluation_sites", self.evaluation_sites)
         if self.evaluation_sites and not self.evaluation_box_count:
             raise ValueError("key `evaluation_sites`: expected only with an evaluation_box_count")
-        if self.min_sites == 1:
+        if self.min_sites == 1 or self.max_versions == 0:
             return
-        if self.merge_family or self.max_versions == 0:
-            other = "merge_family" if self.merge_family else "max_versions = 0"
-            raise ValueError(f"key `min_sites`: expected 1 in a task with {other}")
+        if self.merge_family:
+            raise ValueError("key `min_sites`: expected 1 in a task with merge_family")
         if self.sites and not is_exclusion(self.sites) and len(set(self.sites)) < self.min_sites:
             raise ValueError(
                 f"key `min_sites`: expected at most the {len(set(self.sites))} of `sites`, "

@@ -29,6 +29,7 @@ from lomara.coordinator.api.operations import bundles as bundle_operations
 from lomara.coordinator.api.operations import cells as cell_operations
 from lomara.coordinator.api.operations import cluster as cluster_operations
 from lomara.coordinator.api.operations import credentials as credential_operations
+from lomara.coordinator.api.operations import forks as fork_operations
 from lomara.coordinator.api.operations import gateways as gateway_operations
 from lomara.coordinator.api.operations import quotas as quota_operations
 from lomara.coordinator.api.operations import recovery as recovery_operations
@@ -86,6 +87,7 @@ _ACTIONS = (
     *cluster_operations.ACTIONS,
     *credential_operations.ACTIONS,
     *quota_operations.ACTIONS,
+    *fork_operations.ACTIONS,
     *recovery_operations.ACTIONS,
     *site_operations.ACTIONS,
     *task_operations.ACTIONS,

@@ -76,7 +76,7 @@ def list_site_warnings(state: ClusterState, spec: TaskSpec) -> list[str]:
     training_count = sum(counts[site] for site in training_sites)
     evaluation_count = sum(counts[site] for site in counts if is_site_selected(selection, site))
     subject = f"the selected sites have dataset {spec.dataset!r} on"
-    if 1 < spec.min_sites > len(training_sites):
+    if spec.max_versions != 0 and spec.min_sites > max(1, len(training_sites)):
         warnings.append(
             f"a round needs min_sites={spec.min_sites} sites, but only {len(training_sites)} that "
             f"it may train at have dataset {spec.dataset!r}"

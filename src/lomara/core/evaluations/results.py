@@ -15,6 +15,7 @@ from lomara.core.leases.lifecycle import (
     revoke_lease,
 )
 from lomara.core.state import ClusterState, Lease, Task, Version, Worker
+from lomara.core.tasks.early_stopping import stop_if_not_improving
 from lomara.core.tasks.error_counts import record_error
 from lomara.core.tasks.retention import apply_retention, get_version
 from lomara.protocol.box import Evaluation
@@ -32,6 +33,7 @@ def commit_evaluation(context: Context, evaluation: Evaluation) -> None:
         _end_lease(context, task, lease, is_committed=False)
     elif _record_result(context, task, version, [evaluation]):
         _end_lease(context, task, lease, is_committed=True)
+        stop_if_not_improving(context, state.jobs[task.job])
 
 
 def hold_evaluation(context: Context, worker: Worker, lease_id: str) -> None:

@@ -81,9 +81,10 @@ def combine_specs(specs: Sequence[TaskSpec]) -> TaskSpec:
 
 
 def get_last_version(task: Task, spec: TaskSpec) -> int | None:
-    """Return the version at which the task ends under `spec`, by max_versions or its budget."""
+    """Return where the task ends under `spec`: by max_versions, its budget or early stopping."""
     budget = task.info.privacy
-    return _get_least_limit([spec.max_versions, budget.last_version if budget else None])
+    limits = [spec.max_versions, budget.last_version if budget else None, task.stop_version]
+    return _get_least_limit(limits)
 
 
 def create_job_spec(tasks: Sequence[Task]) -> TaskSpec:

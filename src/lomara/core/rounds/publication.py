@@ -2,7 +2,7 @@
 
 from collections.abc import Sequence
 
-from lomara.core.blobs import add_blob, discard_blobs, is_referenceable, release_blob
+from lomara.core.blobs import add_blob, discard_blobs, is_referenceable, release_blob, retain_blob
 from lomara.core.context import Context
 from lomara.core.jobs.demand import finish_if_complete, refresh_demand
 from lomara.core.jobs.families import record_affinity
@@ -13,9 +13,11 @@ from lomara.core.rounds.learning_rates import compute_recent_staleness
 from lomara.core.rounds.sealing import advance_round
 from lomara.core.state import ClusterState, Job, Round, RoundSummary, Task, Version
 from lomara.core.tasks.changes import apply_due_changes
+from lomara.core.tasks.early_stopping import stop_if_not_improving
 from lomara.core.tasks.retention import apply_retention
 from lomara.core.updates.limits import find_dominant_box, forget_old_norms
 from lomara.protocol.link import RoundAggregated
+from lomara.protocol.tasks import MOMENT_NAMES
 from lomara.protocol.values import Blob, FileInfo
 
 MAX_SUMMARY_COUNT = 200
@@ -82,6 +84,7 @@ def publish_round(context: Context, report: RoundAggregated) -> None:
         job.spec.optimizer, job.recent_staleness, sealed.entries
     )
     record_round_weights(job, sealed)
+    _keep_optimizer_state(state, job)
     job.stored_base_versions = report.stored_base_versions or ()
     job.may_have_statistics = report.stored_base_versions is not None
     for blob_id in replaced_ids:
@@ -94,7 +97,17 @@ def publish_round(context: Context, report: RoundAggregated) -> None:
 
     apply_due_changes(context, job)
     refresh_demand(context, job, changed=True)
+    stop_if_not_improving(context, job)
     advance_round(context, job)
+
+
+def _keep_optimizer_state(state: ClusterState, job: Job) -> None:
+    """Let a fork of the latest version continue its moments."""
+    if len(job.tasks) == 1 and MOMENT_NAMES[job.spec.optimizer.name]:
+        version = state.tasks[job.tasks[0]].versions[-1]
+        version.optimizer_state_id = job.optimizer_state_id
+        version.recent_staleness = job.recent_staleness
+        retain_blob(state, job.optimizer_state_id)
 
 
 def end_sealed_round(context: Context, job: Job, sealed: Round) -> None:

@@ -131,4 +131,5 @@ def recount_sites(state: ClusterState, job: Job) -> None:
     if job.spec.min_sites > 1:
         for name in current.boxes:
             box = state.boxes.get(name)
-            current.sites.add(box.site if box else state.enrolled_boxes[name])
+            if site := box.site if box else state.find_enrolled_site(name):
+                current.sites.add(site)

@@ -203,6 +203,12 @@ def _check_resumable(task: Task, job: Job, action: str) -> None:
         raise LomaraError("conflict", message)
     if task.info.privacy and task.info.privacy.last_version == latest:
         raise LomaraError("conflict", f"{message}, and has spent its privacy budget")
+    if task.stop_version == latest:
+        raise LomaraError(
+            "conflict",
+            f"{message}, and has stopped early at version {latest}; continue it with "
+            f"`lomara task update {name} early_stopping_versions=NUMBER`",
+        )
     if task.status == "finished" or 0 < latest == job.spec.max_versions:
         raise LomaraError(
             "conflict",

@@ -53,6 +53,8 @@ MAX_PENDING_CHANGE_COUNT = 100
 MAX_APPLIED_CHANGE_COUNT = 100
 # What a lease's evaluation and its update depend on, besides its base version.
 _EVALUATION_KEYS = ("config", "trainer", "bundle", "max_sample_count", "tensor_order")
+# A change of one of these continues a task that has stopped early, and restarts its count.
+_STOPPING_KEYS = ("max_versions", "early_stopping_versions", "best_metric", "best_mode")
 _LEASE_KEYS = (*_EVALUATION_KEYS, "max_update_norm", "max_norm_ratio")
 
 
@@ -258,6 +260,10 @@ def _is_lease_changed(
     return is_changed or bool(create_patch(previous.config, spec.config))
 
 
+def is_stopping_changed(previous: TaskSpec, spec: TaskSpec) -> bool:
+    return any(getattr(previous, key) != getattr(spec, key) for key in _STOPPING_KEYS)
+
+
 def _is_evaluation_changed(previous: TaskSpec, spec: TaskSpec) -> bool:
     selections = {item.get_site_selection(is_evaluation=True) for item in (previous, spec)}
     return len(selections) > 1 or _is_lease_changed(previous, spec, _EVALUATION_KEYS)
@@ -266,7 +272,10 @@ def _is_evaluation_changed(previous: TaskSpec, spec: TaskSpec) -> bool:
 def update_task(context: Context, task: Task, patch: Patch, from_version: int | None) -> None:
     state = context.state
     plan = plan_change(state, task, patch, from_version)
-    if task.status == "finished" and plan.spec.max_versions != task.spec.max_versions:
+    is_continued = task.stop_version is not None and is_stopping_changed(task.spec, plan.spec)
+    if task.status == "finished" and (
+        is_continued or plan.spec.max_versions != task.spec.max_versions
+    ):
         check_active_count(state)
     changes = {
         name: TaskChange(plan.from_version, x, state.time) for name, x in plan.patches.items()
@@ -299,7 +308,9 @@ def apply_due_changes(context: Context, job: Job) -> None:
     for task in tasks:
         while task.pending_changes and task.pending_changes[0].from_version <= latest_version + 1:
             change = task.pending_changes.pop(0)
-            task.spec = apply_change(task.spec, change)
+            previous, task.spec = task.spec, apply_change(task.spec, change)
+            if task.stop_version is not None and is_stopping_changed(previous, task.spec):
+                task.stop_version, task.stopping_start_version = None, latest_version
             task.changes = [*task.changes, change][-MAX_APPLIED_CHANGE_COUNT:]
     if all(task.spec is spec for task, spec in zip(tasks, previous_specs, strict=True)):
         return

@@ -20,17 +20,20 @@ class LostHistory(NamedTuple):
     models: list[Version]  # The versions whose model is unreadable.
     manifests: list[Version]  # The other versions whose manifest is unreadable.
     archives: list[VersionArchive]  # The unreadable ones.
+    optimizer_states: list[Version]  # The versions whose state for a fork is unreadable.
 
     @property
     def is_empty(self) -> bool:
-        return not (self.models or self.manifests or self.archives)
+        return not (self.models or self.manifests or self.archives or self.optimizer_states)
 
 
 def find_lost_history(state: ClusterState, task: Task, model_version: int) -> LostHistory:
     """Return what is unreadable up to model_version, from which the task continues."""
     archives = [item for item in task.archives if item.blob_id in state.unreadable_blob_ids]
-    history = LostHistory([], [], archives)
+    history = LostHistory([], [], archives, [])
     for version in list_versions(task):
+        if version.optimizer_state_id in state.unreadable_blob_ids:
+            history.optimizer_states.append(version)
         if version.number < model_version and version.model_id in state.unreadable_blob_ids:
             history.models.append(version)
         elif version.number <= model_version and version.manifest_id in state.unreadable_blob_ids:
@@ -39,6 +42,9 @@ def find_lost_history(state: ClusterState, task: Task, model_version: int) -> Lo
 
 
 def discard_lost_history(context: Context, task: Task, history: LostHistory) -> None:
+    for version in history.optimizer_states:
+        release_blob(context, version.optimizer_state_id)
+        version.optimizer_state_id = None
     for version in history.models:
         version.is_pinned, version.is_model_lost = False, True
         release_version(context, version)

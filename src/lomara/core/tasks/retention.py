@@ -83,7 +83,8 @@ def find_best_version(task: Task) -> Version | None:
 def release_version(context: Context, version: Version) -> None:
     release_blob(context, version.model_id)
     release_blob(context, version.manifest_id)
-    version.model_id = version.manifest_id = None
+    release_blob(context, version.optimizer_state_id)
+    version.model_id = version.manifest_id = version.optimizer_state_id = None
     version.site_evaluations, version.lost_rankings = {}, ()
     version.reserved_means, version.site_arrays = [], {}
     _delete_results(version)

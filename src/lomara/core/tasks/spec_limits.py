@@ -32,6 +32,22 @@ def check_submission_limits(state: ClusterState, spec: TaskSpec, info: ModelInfo
             check_merged_header(state, job, spec, info)
 
 
+def check_fork_limits(spec: TaskSpec, info: ModelInfo) -> None:
+    """Check the keys that depend on the model, which a submission checks against its file."""
+    _check_tensor_order(spec, info)
+    if info.has_unknown_statistics and needs_known_statistics(spec):
+        raise _create_statistics_error(spec.name)
+
+
+def _create_statistics_error(task_name: str) -> LomaraError:
+    return LomaraError(
+        "conflict",
+        f"task {task_name!r} may have running variances that are not recognized, so it needs "
+        "plain fedavg, max_staleness = 0 and max_work_fraction = 1; for other settings, "
+        "pull its model and submit it with key `variance_tensors`",
+    )
+
+
 def check_change_limits(state: ClusterState, task: Task, plan: ChangePlan) -> None:
     """A change that does not enlarge the settings is accepted whatever their size."""
     _check_integers(plan.spec)
@@ -44,12 +60,7 @@ def check_change_limits(state: ClusterState, task: Task, plan: ChangePlan) -> No
         byte_count += _measure_settings(member.spec, member.info, changes)
         specs = accumulate(changes, apply_change, initial=member.spec)
         if member.info.has_unknown_statistics and any(map(needs_known_statistics, specs)):
-            raise LomaraError(
-                "conflict",
-                f"task {name!r} may have running variances that are not recognized, so it needs "
-                "plain fedavg, max_staleness = 0 and max_work_fraction = 1; for other settings, "
-                "pull its model and submit it with key `variance_tensors`",
-            )
+            raise _create_statistics_error(name)
     if byte_count > measure_job_settings(state, job):
         check_settings_size(task.spec.name, byte_count)
     optimizer = plan.spec.optimizer.name

@@ -31,6 +31,7 @@ from lomara.protocol.errors import LomaraError
 from lomara.protocol.identifiers import create_task_id
 from lomara.protocol.link import WorkerInfo
 from lomara.protocol.placement import select_storage_workers
+from lomara.protocol.tasks import ModelInfo, TaskSpec
 from lomara.protocol.tensors import compute_digest
 from lomara.protocol.values import Blob, FileInfo
 
@@ -145,17 +146,43 @@ def list_storage_targets(call: Call) -> StorageTargets:
     )
 
 
-def _find_family_obstacle(call: Call, command: SubmitTask) -> Obstacle | None:
+def _find_family_obstacle(
+    call: Call, spec: TaskSpec, info: ModelInfo, model_bytes: int
+) -> Obstacle | None:
     """Return why no box can run the merged job that a new task is about to join."""
-    state, spec, info = call.state, command.spec, command.info
+    state = call.state
     if spec.name in state.tasks or (job := find_joinable_job(state, spec)) is None:
         return None
     specs = [spec, *(state.tasks[name].spec for name in job.tasks)]
     infos = [info, *(state.tasks[name].info for name in job.tasks)]
-    sizes = estimate_job_sizes(spec, infos, command.model.size)
+    sizes = estimate_job_sizes(spec, infos, model_bytes)
     return find_merged_obstacle(
         call.controller.scheduler, specs, *sizes, call.controller.cells.cluster_fleet
     )
+
+
+def review_new_task(
+    call: Call, spec: TaskSpec, info: ModelInfo, model_bytes: int
+) -> tuple[list[str], api.Outlook | None]:
+    """Refuse a submission or a fork, or return its warnings and what it can expect."""
+    check_submission_limits(call.state, spec, info)
+    scheduler, cluster = call.controller.scheduler, call.controller.cells.cluster_fleet
+    sizes = estimate_job_sizes(spec, [info], model_bytes)
+    check_site_names(call.state, spec)
+    check_stored_arrays(call.state, spec)
+    warnings = list_site_warnings(call.state, spec)
+    warnings += check_feasibility(scheduler, omit_unnamed_sites(call.state, spec), *sizes, cluster)
+    if obstacle := None if warnings else _find_family_obstacle(call, spec, info, model_bytes):
+        warnings.append(obstacle.description)
+    warnings += list_withheld_metrics(call, spec)
+    warnings += describe_misplaced_keys(spec.config)
+    warnings += advise_encoding(scheduler, spec, info, model_bytes, cluster)
+    outlook = None
+    if not has_unnamed_sites(call.state, spec):
+        outlook = forecast_outlook(scheduler, spec, *sizes, cluster)
+    if outlook and obstacle:
+        outlook = api.Outlook(0.0, 0.0, 0.0, obstacle.setting, [])
+    return warnings, hide_other_tenants(call, outlook)
 
 
 def submit_task(call: Call) -> Change:
@@ -163,27 +190,11 @@ def submit_task(call: Call) -> Change:
     command.task_id = create_task_id(time.time())
     spec, model = command.spec, command.model
     call.check_tenant(spec.tenant)
-    check_submission_limits(call.state, spec, command.info)
-    scheduler, cluster = call.controller.scheduler, call.controller.cells.cluster_fleet
-    sizes = estimate_job_sizes(spec, [command.info], model.size)
-    check_site_names(call.state, spec)
-    check_stored_arrays(call.state, spec)
-    warnings = list_site_warnings(call.state, spec)
-    warnings += check_feasibility(scheduler, omit_unnamed_sites(call.state, spec), *sizes, cluster)
-    if obstacle := None if warnings else _find_family_obstacle(call, command):
-        warnings.append(obstacle.description)
-    warnings += list_withheld_metrics(call, spec)
-    warnings += describe_misplaced_keys(spec.config)
+    warnings, outlook = review_new_task(call, spec, command.info, model.size)
     warnings += command.info.warnings
-    warnings += advise_encoding(scheduler, spec, command.info, model.size, cluster)
     budget = command.info.privacy
     if budget and budget.last_version < (spec.max_versions or 0):
         warnings.append(f"the privacy budget ends the task at version {budget.last_version}")
-    outlook = None
-    if not has_unnamed_sites(call.state, spec):
-        outlook = forecast_outlook(scheduler, spec, *sizes, cluster)
-    if outlook and obstacle:
-        outlook = api.Outlook(0.0, 0.0, 0.0, obstacle.setting, [])
     # A repetition may list the tensors in another undeclared order, which changes its digest.
     existing = call.state.tasks.get(spec.name)
     digest = existing.initial_digest if existing else (command.whole_model or model).digest
@@ -191,7 +202,7 @@ def submit_task(call: Call) -> Change:
         [command],
         spec.name,
         f"tenant={spec.tenant} digest={(command.whole_model or model).digest}",
-        api.SubmitResponse(spec.name, digest, warnings, hide_other_tenants(call, outlook)),
+        api.SubmitResponse(spec.name, digest, warnings, outlook),
         is_response_stored=True,
     )
 

@@ -79,6 +79,10 @@ def _add_lost_history(loss: TaskLoss, task: Task, history: LostHistory) -> list[
         f"{loss.task} loses archived records of versions {x.first_number} to {x.last_number}"
         for x in history.archives
     ]
+    if numbers := [x.number for x in history.optimizer_states if x.number < loss.model_version]:
+        archive_warnings.append(
+            f"a fork of versions {numbers} of {loss.task} will lack its optimizer state"
+        )
     return archive_warnings + [
         f"lost version {version.number} of {loss.task} is "
         f"{'its best version' if version is best else 'pinned'}"

@@ -32,7 +32,13 @@ from lomara.core.jobs.families import find_affinity, find_rejoinable_job
 from lomara.core.jobs.members import count_member_boxes
 from lomara.core.jobs.quantization import estimate_upload_bytes
 from lomara.core.state import ClusterState, Job, Task
-from lomara.core.tasks.changes import count_earlier_evaluations, ends_evaluation_early, plan_change
+from lomara.core.tasks.changes import (
+    count_earlier_evaluations,
+    ends_evaluation_early,
+    is_stopping_changed,
+    plan_change,
+)
+from lomara.core.tasks.forks import count_spent_versions
 from lomara.core.tasks.retention import find_best_version
 from lomara.core.tasks.spec_limits import (
     check_change_limits,
@@ -111,13 +117,10 @@ def list_tasks(call: Call) -> api.TaskList:
     return api.TaskList(state.time, summaries, tenant_weights)
 
 
-def _describe_privacy(task: Task) -> api.PrivacyStatus | None:
+def _describe_privacy(state: ClusterState, task: Task) -> api.PrivacyStatus | None:
     if (budget := task.info.privacy) is None:
         return None
-    latest = task.versions[-1].number
-    # A restore ends the task early, and the lost versions may have spent the rest.
-    spent_version = budget.epsilons[-1][0] if latest == budget.last_version else latest
-    epsilon = budget.get_epsilon(spent_version)
+    epsilon = budget.get_epsilon(count_spent_versions(state, task))
     return api.PrivacyStatus(epsilon, budget.noise_multiplier, budget.last_version)
 
 
@@ -169,7 +172,9 @@ def get_task(call: Call) -> api.TaskDetail:
         is_evaluating=is_evaluation_awaited(call.state, task),
         undecided_versions=list_undecided_numbers(call.state, task),
         panel_site_counts=count_panel_boxes(call.state, task),
-        privacy=_describe_privacy(task),
+        privacy=_describe_privacy(call.state, task),
+        parent=task.parent,
+        stop_version=task.stop_version,
         splits=task.splits,
         rejected_boxes=counts.rejected_boxes,
         dominant_box=_get_dominant_box(call.state, task, job),
@@ -275,6 +280,10 @@ def update_task(call: Call) -> Change:
         warnings.append(
             f"{plan.unpublished_update_count} acknowledged updates are too few for a version, and "
             "stay pending until the task is extended or deleted"
+        )
+    if task.stop_version is not None and not is_stopping_changed(previous, plan.spec):
+        warnings.append(
+            "the task has stopped early; to continue it, change early_stopping_versions"
         )
     if task.status == "cancelled":
         warnings.append(f"the task is cancelled; continue it with `lomara task resume {name}`")

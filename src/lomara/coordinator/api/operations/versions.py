@@ -19,6 +19,7 @@ MAX_LISTED_VERSION_COUNT = 20_000
 
 
 def describe_version(task: Task, version: Version) -> api.VersionInfo:
+    budget, offset = task.info.privacy, task.parent.version_offset if task.parent else 0
     return api.VersionInfo(
         task=task.spec.name,
         number=version.number,
@@ -36,7 +37,7 @@ def describe_version(task: Task, version: Version) -> api.VersionInfo:
         pinned=version.is_pinned,
         restored_from=version.restored_from,
         publish_wall_time=version.publish_wall_time,
-        epsilon=task.info.privacy.get_epsilon(version.number) if task.info.privacy else None,
+        epsilon=budget.get_epsilon(offset + version.number) if budget else None,
         non_finite_counts={
             f"{source}/{name}": count
             for source, means in (("training", version.metrics), ("evaluation", version.evaluation))

@@ -1,0 +1,83 @@
+"""A task's spec and metrics as an MLflow run. Requires the extra `lomara[mlflow]`."""
+
+import re
+from collections.abc import Callable, Sequence
+
+import msgspec
+
+from lomara.client.specs import list_settings
+from lomara.client.tensorboard import list_scalars
+from lomara.protocol.api import TaskDetail, VersionInfo
+from lomara.protocol.errors import LomaraError
+
+_RUN_STATUSES = {"finished": "FINISHED", "cancelled": "KILLED"}
+_MAX_PARAMETER_LENGTH = 6000  # MLflow's limit.
+
+
+def write_run(
+    tracking_uri: str | None,
+    experiment: str,
+    task: TaskDetail,
+    versions: Sequence[VersionInfo],
+    get_wall_time: Callable[[float], float],
+) -> str:
+    """Replace the task's earlier export, whose metrics and parameters MLflow cannot change."""
+    try:
+        import mlflow
+    except ImportError as error:
+        message = "the export needs MLflow: install the extra `lomara[mlflow]`"
+        raise LomaraError("invalid", message) from error
+
+    def get_milliseconds(cluster_time: float) -> int:
+        return round(1000 * get_wall_time(cluster_time))
+
+    metrics = [
+        mlflow.entities.Metric(tag, value, get_milliseconds(version.publish_time), version.number)
+        for version in versions
+        for tag, value in list_scalars(version).items()
+    ]
+    parameters = [mlflow.entities.Param(*item) for item in _list_parameters(task).items()]
+    try:
+        client = mlflow.MlflowClient(tracking_uri)
+        found = client.get_experiment_by_name(experiment)
+        experiment_id = found.experiment_id if found else client.create_experiment(experiment)
+        query = f"tags.lomara_task = '{_get_task_key(task)}'"
+        earlier_runs = client.search_runs([experiment_id], query)
+        start_time = get_milliseconds(task.submit_time)
+        run_id: str = client.create_run(
+            experiment_id, start_time, _list_tags(task), task.name
+        ).info.run_id
+        client.log_batch(run_id, metrics, parameters, synchronous=True)
+        if task.status in _RUN_STATUSES:
+            end_time = get_milliseconds(task.latest.publish_time)
+            client.set_terminated(run_id, _RUN_STATUSES[task.status], end_time)
+        for run in earlier_runs:
+            client.delete_run(run.info.run_id)
+    except mlflow.MlflowException as error:
+        raise LomaraError("unavailable", f"MLflow: {error.message}") from error
+    return run_id
+
+
+def _get_task_key(task: TaskDetail) -> str:
+    return f"{task.name}/{task.id}"
+
+
+def _list_tags(task: TaskDetail) -> dict[str, str]:
+    tags = {"lomara_task": _get_task_key(task)}
+    if task.best_version is not None:
+        tags["best_version"] = str(task.best_version)
+    if task.parent:
+        tags |= {"parent_task": task.parent.task, "parent_version": str(task.parent.version)}
+    return tags
+
+
+def _list_parameters(task: TaskDetail) -> dict[str, str]:
+    """A key of `config` may have characters that MLflow refuses."""
+    texts = {
+        re.sub(r"[^\w. -]", "_", key): value
+        if isinstance(value, str)
+        else msgspec.json.encode(value).decode()
+        for key, value in list_settings(task.spec).items()
+        if value not in (None, ())
+    }
+    return {key: text[:_MAX_PARAMETER_LENGTH] for key, text in texts.items()}
