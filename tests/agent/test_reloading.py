@@ -117,6 +117,8 @@ async def test_update_is_resent_only_under_its_rules(
     async with run_reloading_site(worker, write_policy(tmp_path)) as site:
         await run_lease(worker, "box:1")
         await change_policy(site, tmp_path, scalars=scalars)
+        if not is_resent:
+            assert (await worker.welcome_box()).capacity.scalars == ()
         worker.uploads.clear()
         worker.upload_reply = "receipt"
         is_edited.set()
@@ -147,6 +149,7 @@ async def test_edit_interrupts_a_resend(worker, tmp_path, monkeypatch):
         await run_lease(worker, "box:1")
         await wait_until(is_resending.is_set)
         await change_policy(site, tmp_path, scalars=[])
+        assert (await worker.welcome_box()).capacity.scalars == ()
 
         assert await worker.receive_message(Resolve) == Resolve("box:1")
 
