@@ -34,7 +34,7 @@ async def test_proxy_admits_one_login_and_only_the_dashboard_reads(api_cluster):
         assert await get_status(stranger, login_url) == 401
         assert await get_status(stranger, root / "v1/tasks") == 401
         assert await get_status(browser, root / "v1/tasks/xray") == 200
-        for path in ("v1/audit", "v1/tasks/xray/versions/0/model", "v1/tasks/..%2Faudit"):
+        for path in ("v1/audit", "v1/tasks/xray/versions/0/manifest", "v1/tasks/..%2Faudit"):
             assert await get_status(browser, URL(f"{root}{path}", encoded=True)) == 404
         assert await get_status(browser, root / "v1/tasks/xray", "DELETE") == 405
 

@@ -50,6 +50,7 @@ class BoxStatus(Struct):
     trainers: tuple[str, ...] = ()
     runs_bundles: bool = False
     running_tasks: list[str] = []
+    failing_tasks: list[str] = []  # The running ones whose last lease on it failed.
     memory_mb: int = 0
     gpus: int = 0
     version: str | None = None  # Of its software. None if the box has never connected.

@@ -6,6 +6,7 @@ from collections import OrderedDict
 from aiohttp import hdrs, web
 
 from lomara.config import ClusterConfig
+from lomara.coordinator.dashboard.actions import is_from_own_page
 from lomara.core.state import ClusterState
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.routes import ANONYMOUS
@@ -22,11 +23,14 @@ def get_role(identity: Identity | None) -> str:
     return identity.role if identity else ANONYMOUS
 
 
-def authorize_request(request: web.Request, roles: frozenset[str]) -> Identity | None:
+def authorize_request(
+    request: web.Request, roles: frozenset[str], *, is_page_action: bool = False
+) -> Identity | None:
     """Return the caller, or None for an anonymous one, if its role is in `roles`."""
     # A browser that holds a client certificate presents it for other sites' requests too.
-    if request.method != hdrs.METH_GET and hdrs.ORIGIN in request.headers:
-        raise LomaraError("forbidden", "an action cannot be requested from a web page")
+    is_from_page = request.method != hdrs.METH_GET and hdrs.ORIGIN in request.headers
+    if is_from_page and not (is_page_action and is_from_own_page(request)):
+        raise LomaraError("forbidden", "this action cannot be requested from that web page")
     if ANONYMOUS in roles and not request.get_extra_info("peercert"):
         return None
     identity = get_peer_identity(request)

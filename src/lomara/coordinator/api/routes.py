@@ -47,6 +47,7 @@ from lomara.coordinator.cells.gathering import CELL_QUERIES
 from lomara.coordinator.cells.leaders import hand_over_to_preferred_leader
 from lomara.coordinator.cells.task_counts import TaskLoads, list_cell_loads
 from lomara.coordinator.cluster_version import raise_cluster_version
+from lomara.coordinator.dashboard.actions import PAGE_ACTIONS
 from lomara.coordinator.dashboard.assets import (
     DASHBOARD_PATH,
     SECURITY_HEADERS,
@@ -236,7 +237,7 @@ class _ApiServer:
         self, request: web.Request, route: Route[object], handler: Handler
     ) -> web.StreamResponse:
         try:
-            identity = authorize_request(request, route.roles)
+            identity = authorize_request(request, route.roles, is_page_action=route in PAGE_ACTIONS)
             if route.roles == _NODES:
                 check_coordinator(self._node.cluster, identity)
             self._limiter.admit_request(identity, request.remote or "", time.monotonic())

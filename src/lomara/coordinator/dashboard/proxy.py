@@ -1,4 +1,4 @@
-"""A read-only loopback proxy that shows the dashboard to a browser without a client certificate.
+"""A loopback proxy that shows the dashboard to a browser without a client certificate.
 
 A one-time login URL sets a session cookie. Browsers send a host's cookies to all of its ports, so
 the cookie is confined to a random path, which other local servers cannot name.
@@ -8,16 +8,18 @@ import json
 import secrets
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
+from functools import partial
 
 import aiohttp
 from aiohttp import web
 from yarl import URL
 
+from lomara.coordinator.dashboard.actions import PAGE_ACTIONS, is_from_own_page
 from lomara.coordinator.dashboard.assets import DASHBOARD_PATH, SECURITY_HEADERS
 from lomara.coordinator.responses import create_error_response
 from lomara.protocol import api
 from lomara.protocol.addresses import LOOPBACK_HOST
-from lomara.protocol.routes import GET_STATUS
+from lomara.protocol.routes import GET_STATUS, PULL_BUNDLE, PULL_MODEL, Route
 from lomara.runtime.http import serve_application
 from lomara.security.credentials import describe_tls_error
 from lomara.security.profile import Profile
@@ -25,10 +27,12 @@ from lomara.transport.proxies import find_environment_proxy
 
 _COOKIE_NAME = "lomara_session"
 _TIMEOUT = aiohttp.ClientTimeout(connect=2.0, sock_read=10.0)
-# What the dashboard requests. Models, backups and the audit log are out of a browser's reach.
+_DOWNLOAD_TIMEOUT = aiohttp.ClientTimeout(connect=2.0, sock_read=120.0)
+_DOWNLOADS = (PULL_MODEL, PULL_BUNDLE)
+# What the dashboard reads. Backups and the audit log are out of a browser's reach.
 _FORWARDED_PATHS = (
     r"dashboard/(?:\w+\.\w+)?"
-    r"|v1/(?:status|shares|tenants|usage|families|versions|gateways"
+    r"|v1/(?:status|shares|tenants|usage|families|versions|gateways|bundles"
     r"|tasks(?:/\w[\w.-]*(?:/versions|/sites)?)?|sites(?:/\w[\w.-]*(?:/boxes|/tasks)?)?)"
 )
 
@@ -58,22 +62,40 @@ class _Proxy:
         )
         return response
 
-    async def forward_request(self, request: web.Request) -> web.Response:
+    async def forward_route(self, route: Route[object], request: web.Request) -> web.StreamResponse:
+        """Forward an action or a download. The coordinator checks the profile's role."""
+        if route.method != "GET" and not is_from_own_page(request):
+            return create_error_response("forbidden", "only the dashboard may request an action")
+        path = route.format_path(**request.match_info).removeprefix("/")
+        return await self._forward(request, route.method, path, is_download=route in _DOWNLOADS)
+
+    async def forward_read(self, request: web.Request) -> web.StreamResponse:
+        return await self._forward(request, "GET", request.match_info["path"], is_download=False)
+
+    async def _forward(
+        self, request: web.Request, method: str, path: str, *, is_download: bool
+    ) -> web.StreamResponse:
         if not _is_equal(request.cookies.get(_COOKIE_NAME, ""), self._cookie):
             return create_error_response(
                 "unauthenticated", "open the link that `lomara dashboard` printed"
             )
         answer, failures = None, []
+        key = {} if method == "GET" else {api.IDEMPOTENCY_HEADER: secrets.token_hex(16)}
         for address in self._coordinators:
-            url = URL(f"https://{address}") / request.match_info["path"] % request.query
+            url = URL(f"https://{address}") / path % request.query
             proxy = self._proxies[address]
             try:
-                async with self._session.get(
+                async with self._session.request(
+                    method,
                     url,
+                    headers=key,
                     allow_redirects=False,
+                    timeout=_DOWNLOAD_TIMEOUT if is_download else _TIMEOUT,
                     proxy=proxy.url if proxy else None,
                     proxy_headers=proxy.headers if proxy else None,
                 ) as response:
+                    if is_download and response.ok:
+                        return await _stream_download(request, response)
                     body = await response.read()
             except (aiohttp.ClientError, OSError) as error:
                 failures.append(f"{address}: {describe_tls_error(error) or error}")
@@ -93,6 +115,22 @@ class _Proxy:
         return answer
 
 
+async def _stream_download(
+    request: web.Request, source: aiohttp.ClientResponse
+) -> web.StreamResponse:
+    """A failure cuts the connection, so that the browser keeps no incomplete file."""
+    response = web.StreamResponse(headers={"Content-Type": "application/octet-stream"})
+    response.content_length = source.content_length
+    try:
+        await response.prepare(request)
+        async for chunk in source.content.iter_any():
+            await response.write(chunk)
+    except (aiohttp.ClientError, OSError):
+        if request.transport:
+            request.transport.abort()
+    return response
+
+
 async def _add_security_headers(_: web.Request, response: web.StreamResponse) -> None:
     response.headers.update(SECURITY_HEADERS)
 
@@ -105,7 +143,11 @@ async def serve_dashboard(profile: Profile, port: int = 0) -> AsyncIterator[str]
         proxy = _Proxy(session, profile.coordinators)
         app = web.Application()
         app.router.add_get("/login", proxy.log_in, allow_head=False)
-        app.router.add_get(f"{proxy.prefix}/{{path:{_FORWARDED_PATHS}}}", proxy.forward_request)
+        app.router.add_get(f"{proxy.prefix}/{{path:{_FORWARDED_PATHS}}}", proxy.forward_read)
+        for route in (*PAGE_ACTIONS, *_DOWNLOADS):
+            # A parameter is one name, so it can reach no other route.
+            path = proxy.prefix + route.path.replace("}", r":\w[\w.-]*}")
+            app.router.add_route(route.method, path, partial(proxy.forward_route, route))
         app.on_response_prepare.append(_add_security_headers)
         async with serve_application(app, LOOPBACK_HOST, port, shutdown_seconds=1.0) as bound_port:
             yield f"http://{LOOPBACK_HOST}:{bound_port}/login?token={proxy.login_token}"

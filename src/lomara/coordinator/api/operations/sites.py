@@ -1,6 +1,7 @@
 """What a site's administrator sees and decides."""
 
 import time
+from collections import defaultdict
 from typing import Any
 
 from msgspec.structs import replace
@@ -119,9 +120,21 @@ def list_cell_boxes(call: Call) -> site_api.BoxList:
     names = {name for name, box_site in state.enrolled_boxes.items() if box_site == site}
     names.update(box.name for box in _list_boxes(state, site))
     revoked_names = names if site in state.revoked["site"] else set(state.revoked["box"])
-    return site_api.BoxList(
-        [_describe_box(state, name, name in revoked_names) for name in sorted(names)]
-    )
+    boxes = [_describe_box(state, name, name in revoked_names) for name in sorted(names)]
+    running_tasks = [task for task in state.tasks.values() if task.status == "running"]
+    failed_evaluations = defaultdict(list)
+    for task in running_tasks:
+        for name, retry in task.evaluation_retries.items():
+            if retry.failure_count:
+                failed_evaluations[name].append(task.spec.name)
+    scheduled_boxes = call.controller.scheduler.fleet.boxes
+    for box in boxes:
+        failed_jobs = scheduled_boxes[box.name].failures if box.name in scheduled_boxes else {}
+        failed_tasks = (
+            [x.spec.name for x in running_tasks if x.job in failed_jobs] if failed_jobs else []
+        )
+        box.failing_tasks = sorted({*failed_tasks, *failed_evaluations[box.name]})
+    return site_api.BoxList(boxes)
 
 
 def _list_boxes(state: ClusterState, site: str) -> list[Box]:

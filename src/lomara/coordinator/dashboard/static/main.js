@@ -1,6 +1,8 @@
 // Renders the view that the URL's fragment names, and refreshes it while the page is visible.
 
 import { renderAlerts, renderNodes } from "./cluster_views.js";
+import { renderComparison } from "./comparison_view.js";
+import { handleControls } from "./controls.js";
 import { createAlert, createElement, createEmptyState, createLink, flattenChildren } from "./elements.js";
 import { renderFamilies } from "./family_views.js";
 import { formatTime } from "./format.js";
@@ -19,6 +21,7 @@ const FINAL_ERROR_CODES = ["invalid", "unauthenticated", "forbidden", "not_found
 const USAGE_VIEW = { name: "usage", title: "Usage", render: renderUsage };
 const CONSORTIUM_VIEWS = [
   { name: "tasks", title: "Tasks", render: renderTasks, renderItem: renderTask },
+  { name: "compare", title: "Comparison", render: renderComparison, isHidden: true },
   { name: "tenants", title: "Tenants", render: renderTenants },
   { name: "sites", title: "Sites", render: renderSites, renderItem: renderSite },
   USAGE_VIEW,
@@ -34,6 +37,7 @@ const viewElement = document.getElementById("view");
 let cluster = null; // The latest status and gateways.
 let clusterTime = null;
 let clusterFailure = null; // Of the last attempt to refresh `cluster`.
+let actionFailure = null; // Of the last action on this page.
 let updateTime = null;
 let latestRefreshId = 0;
 let refreshTimer;
@@ -43,13 +47,23 @@ function keepLargeInteger(_, value, context) {
   return /^-?\d+$/.test(context?.source) && !Number.isSafeInteger(value) ? JSON.rawJSON(context.source) : value;
 }
 
-async function fetchJson(path) {
+async function fetchJson(path, options = {}) {
   // The path is relative because the loopback proxy serves the page under a prefix.
-  const response = await fetch(`../v1/${path}`, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
+  const response = await fetch(`../v1/${path}`, { ...options, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
   const text = await response.text();
   const body = JSON.parse(text, /[:,[]-?\d{16,}[,\]}]/.test(text) ? keepLargeInteger : undefined);
   if (!response.ok) throw Object.assign(new Error(body.message.replace(`${body.code}: `, "")), { code: body.code });
   return body;
+}
+
+async function requestAction(method, path) {
+  try {
+    await fetchJson(path, { method, headers: { "X-Lomara-Dashboard": "1" } });
+    actionFailure = null;
+  } catch (error) {
+    actionFailure = error;
+  }
+  await refreshPage(true);
 }
 
 async function fetchCluster() {
@@ -74,7 +88,7 @@ function patchRegion(selector, ...children) {
 }
 
 function renderHeader(views, currentView, { name, role, scope }) {
-  const links = views.map((view) =>
+  const links = views.filter((view) => !view.isHidden).map((view) =>
     Object.assign(createLink(view.name, view.title), { ariaCurrent: view === currentView ? "page" : null }),
   );
   patchRegion("nav", links);
@@ -122,6 +136,7 @@ async function refreshPage(isNavigation = false) {
   const refreshFailure = isStale ? failure : !failure && clusterFailure;
   patchRegion(
     "#alerts",
+    actionFailure && createAlert("bad", `The action failed: ${actionFailure.message}.`),
     cluster && renderAlerts(cluster.status, cluster.gateways),
     refreshFailure &&
       createAlert(
@@ -139,7 +154,11 @@ async function refreshPage(isNavigation = false) {
 history.scrollRestoration = "manual";
 // The back button returns to where a link was followed.
 addEventListener("click", (event) => event.target.closest("a") && history.replaceState({ scrollY }, ""));
-addEventListener("change", (event) => (location.hash = event.target.value));
-addEventListener("hashchange", () => refreshPage(true));
+addEventListener("change", ({ target }) => target.dataset.parameter || (location.hash = target.value));
+addEventListener("hashchange", () => {
+  actionFailure = null;
+  refreshPage(true);
+});
+handleControls(() => refreshPage(true), requestAction);
 document.addEventListener("visibilitychange", () => refreshPage());
 refreshPage();

@@ -23,6 +23,10 @@ export function patchNode(current, next) {
   current.chartOptions = next.chartOptions;
   patchAttributes(current, next);
   const nextValue = next.value;
+  // An input that the user has changed ignores its attributes. One with the focus may be ahead of them.
+  if (current.nodeName === "INPUT" && current !== document.activeElement) {
+    Object.assign(current, { value: nextValue, checked: next.checked });
+  }
   patchChildren(current, [...next.childNodes]);
   // An option that the user has chosen ignores its `selected` attribute.
   if (current.nodeName === "SELECT" && current.value !== nextValue) current.value = nextValue;

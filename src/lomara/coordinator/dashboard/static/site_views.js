@@ -1,6 +1,7 @@
 // The list of sites, and one site's own page.
 
 import { createGatewayTable } from "./cluster_views.js";
+import { createActionButton, createDownloadLink } from "./controls.js";
 import {
   createAlert,
   createBadge,
@@ -53,9 +54,12 @@ export async function renderSites({ status, fetchJson }) {
   return [createSection("Sites", "", sites.length ? table : createEmptyState("No box has connected."))];
 }
 
+const isFailing = (box) => box.is_online && box.failing_tasks.length > 0;
+
 function createBoxTable(boxes) {
   const createState = (box) => {
     if (box.is_revoked) return createBadge("revoked", "warning");
+    if (isFailing(box)) return createBadge("failing", "bad");
     return box.is_online ? createBadge("online", "good") : createBadge("offline", "bad");
   };
   const columns = [
@@ -64,10 +68,12 @@ function createBoxTable(boxes) {
     ["Offline since", (box) => formatTime(box.offline_wall_time)],
     ["Slots", (box) => box.slot_count || MISSING, "number"],
     ["Running", (box) => formatList(box.running_tasks)],
+    boxes.some(isFailing) && ["Last lease failed", (box) => formatList(box.failing_tasks), "text"],
     ["Datasets", (box) => formatList(box.datasets)],
     ["Trainers", (box) => formatList([...box.trainers, ...(box.runs_bundles ? ["approved bundles"] : [])])],
   ];
-  boxes.sort((first, second) => first.is_online - second.is_online || compareNames(first, second));
+  const getRank = (box) => (isFailing(box) ? -1 : Number(box.is_online));
+  boxes.sort((first, second) => getRank(first) - getRank(second) || compareNames(first, second));
   return boxes.length ? createTable(columns, boxes, (box) => box.name) : createEmptyState("No box is enrolled.");
 }
 
@@ -104,6 +110,40 @@ function createTaskTable(tasks) {
     : createEmptyState("No task has asked for this site's data.");
 }
 
+// Lists the bundles that the site has approved, or that a task needs there.
+function createBundleTable(role, path, rules, tasks, bundles) {
+  const isApproved = (bundle) => Object.hasOwn(rules.approvals, bundle.digest);
+  const getKey = (bundle) => bundle.digest.slice(0, SHORT_DIGEST_LENGTH);
+  const formatArrays = ({ arrays }) => Object.entries(arrays).map(([name, shape]) => `${name} [${shape.join(", ")}]`);
+  const createButton = (bundle) => {
+    const approvalPath = `${path}/approvals/${bundle.digest}`;
+    if (isApproved(bundle)) {
+      return createActionButton("Revoke", "DELETE", approvalPath, `Revoke bundle ${getKey(bundle)}, and stop its leases here?`);
+    }
+    const arrays = formatArrays(bundle).join(", ");
+    const question =
+      `Let this site's boxes run bundle ${bundle.digest} of ${bundle.tenants.join(", ")} on their data` +
+      `${arrays && `, and send the arrays ${arrays}`}? Review its code first.`;
+    return role === "site_admin" ? createActionButton("Approve", "PUT", approvalPath, question) : MISSING;
+  };
+  const columns = [
+    ["Bundle", (bundle) => createCode(getKey(bundle))],
+    ["State", (bundle) => (isApproved(bundle) ? createBadge("approved", "good") : createBadge("not approved", "warning"))],
+    ["Tenants", (bundle) => formatList(bundle.tenants)],
+    ["Arrays that may leave", (bundle) => formatList(formatArrays(bundle)), "text"],
+    ["Code", (bundle) => createDownloadLink(formatPlural(bundle.file_count, "file"), `bundles/${bundle.digest}`, `${getKey(bundle)}.zip`)],
+    ["Action", createButton],
+  ];
+  const needed = new Set(tasks.filter((task) => task.needs_approval).map((task) => task.spec.bundle));
+  const shown = bundles.filter((bundle) => isApproved(bundle) || needed.has(bundle.digest));
+  return shown.length > 0 && createSection("Bundles", "", createTable(columns, shown, getKey));
+}
+
+function createPauseButton(name, path, rules) {
+  if (rules.is_paused) return createActionButton("Resume", "POST", `${path}/resume`);
+  return createActionButton("Pause", "POST", `${path}/pause`, `Stop all training at ${name}, and revoke its leases?`);
+}
+
 function createControlTable(rules) {
   const { windows, time_zone: timeZone } = rules.hours;
   const approvals = Object.entries(rules.approvals).map(
@@ -126,15 +166,20 @@ function createControlTable(rules) {
 
 export async function renderSite({ status, gateways, fetchJson }, name) {
   const path = `sites/${encodeURIComponent(name)}`;
-  const [rules, { boxes }, { tasks }, { sites }] = await Promise.all([
+  const [rules, { boxes }, { tasks }, { sites }, { bundles }] = await Promise.all([
     fetchJson(path),
     fetchJson(`${path}/boxes`),
     status.caller.role === "monitor" ? { tasks: null } : fetchJson(`${path}/tasks`),
     fetchJson("sites"),
+    fetchJson("bundles"),
   ]);
+  const { role } = status.caller;
+  const failingCount = boxes.filter(isFailing).length;
+  const problems = [[boxes.filter((box) => !box.is_online).length, "offline"], [failingCount, "failing"]]
+    .filter(([count]) => count)
+    .map(([count, state]) => `${formatCount(count)} ${state}`);
   const totals = sites.find((site) => site.name === name);
   const onlineCount = boxes.filter((box) => box.is_online).length;
-  const offlineCount = boxes.length - onlineCount;
   const runningCount = new Set(boxes.flatMap((box) => box.running_tasks)).size;
   const waitingNames = (tasks ?? [])
     .filter((task) => task.needs_approval && !task.is_withdrawn)
@@ -142,12 +187,12 @@ export async function renderSite({ status, gateways, fetchJson }, name) {
   const ownGateways = gateways.filter((gateway) => gateway.site === name);
   const approvalAlert = createAlert("warning", `Waiting for the site to approve its code: ${waitingNames.join(", ")}.`);
   return [
-    createTitle(name, createSiteBadge(rules, onlineCount)),
+    createTitle(name, createSiteBadge(rules, onlineCount), role !== "monitor" && createPauseButton(name, path, rules)),
     createTiles(
       createTile(
         "Boxes online",
         formatRatio(onlineCount, boxes.length),
-        offlineCount ? createElement("span", "bad", `${formatCount(offlineCount)} offline`) : "",
+        problems.length ? createElement("span", "bad", problems.join(", ")) : "",
       ),
       createTile(
         "Busy slots",
@@ -157,7 +202,8 @@ export async function renderSite({ status, gateways, fetchJson }, name) {
       createTile("Updates sent", formatCount(totals ? countUpdates(totals) : 0), "acknowledged, in all"),
     ),
     waitingNames.length > 0 && setKey("approvals", approvalAlert),
-    createSection("Boxes", "Offline ones first.", createBoxTable(boxes)),
+    tasks && createBundleTable(role, path, rules, tasks, bundles),
+    createSection("Boxes", "Failing and offline ones first.", createBoxTable(boxes)),
     tasks &&
       createSection(
         "Tasks",
@@ -165,6 +211,6 @@ export async function renderSite({ status, gateways, fetchJson }, name) {
         createTaskTable(tasks),
       ),
     ownGateways.length > 0 && createSection("Gateways", "", createGatewayTable(ownGateways)),
-    createSection("Controls", "The dashboard is read-only.", createControlTable(rules)),
+    createSection("Controls", "", createControlTable(rules)),
   ];
 }

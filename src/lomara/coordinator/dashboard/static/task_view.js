@@ -1,5 +1,6 @@
 // One task's page.
 
+import { createActionButton, createDownloadLink } from "./controls.js";
 import {
   createAlert,
   createBadge,
@@ -53,6 +54,20 @@ async function fetchVersions(fetchJson, path) {
   if (versions.length < PAGE_SIZE) return versions;
   const oldest = await fetchJson(`${path}/versions?since=-1&limit=${MAX_KEPT_VERSION_COUNT}`);
   return [...oldest.versions.filter((version) => version.number < versions[0].number), ...versions];
+}
+
+const canManageTasks = (status) => ["operator", "member"].includes(status.caller.role);
+
+function createPauseButton(task, path) {
+  if (task.status === "paused") return createActionButton("Resume", "POST", `${path}/resume`);
+  const question = task.group.length > 1 ? `Pausing ${task.name} splits it from its merged tasks for good. Pause it?` : "";
+  return task.status === "running" && createActionButton("Pause", "POST", `${path}/pause`, question);
+}
+
+function createModelCell(status, { task, number, retained }) {
+  if (!retained) return createElement("span", "muted", "deleted");
+  if (!canManageTasks(status)) return "retained";
+  return createDownloadLink("download", `tasks/${task}/versions/${number}/model`, `${task}-v${number}.safetensors`);
 }
 
 function describeOutlook(outlook) {
@@ -169,7 +184,7 @@ function createVersionTable(status, task, versions) {
     ["Updates", (version) => formatCount(version.update_count), "number"],
     task.spec.evaluation_box_count > 0 && ["Evaluations", (version) => formatCount(version.evaluation_count), "number"],
     ["Publish lag", formatLag, "number"],
-    ["Model", (version) => (version.retained ? "retained" : createElement("span", "muted", "deleted"))],
+    ["Model", (version) => createModelCell(status, version)],
     ["Digest", (version) => createCode(version.digest)],
   ];
   return createTable(columns, versions.toReversed(), (version) => version.number);
@@ -235,10 +250,17 @@ export async function renderTask({ status, fetchJson }, name) {
   ]);
   const facts = [`Tenant ${task.tenant}`, `weight ${formatMetric(task.weight)}`, `dataset ${task.spec.dataset}`];
   if (task.group.length > 1) facts.push(`merged with ${task.group.filter((other) => other !== name).join(", ")}`);
+  if (task.parent) facts.push(`forked from v${task.parent.version} of ${task.parent.task}`);
+  if (task.stop_version !== null) facts.push(`stopped early at v${task.stop_version}`);
   const charts = [createShareChart(status, history, task), ...createVersionCharts(task, versions)];
   const explanation = createExplanation(task);
   return [
-    createTitle(task.name, createTaskBadge(task), task.privacy && createBadge("differential privacy", "primary")),
+    createTitle(
+      task.name,
+      createTaskBadge(task),
+      task.privacy && createBadge("differential privacy", "primary"),
+      canManageTasks(status) && createPauseButton(task, path),
+    ),
     createNote(facts.join(" · ")),
     createTaskTiles(task),
     explanation && setKey("explanation", explanation),
