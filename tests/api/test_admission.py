@@ -23,6 +23,7 @@ class EndlessController(Controller):
 
     def plan_leases(self, should_stop):
         self.has_more_decisions = self.has_more_grants = True
+        self.is_displacing = False
         self.served.append("step")
 
 

@@ -113,6 +113,12 @@ _UNCONDITIONAL_COMMAND_TYPES = frozenset(
 logger = logging.getLogger(__name__)
 
 
+def _is_displacement(decision: Command) -> bool:
+    if type(decision) is ChangeSlices:
+        return 0.0 in decision.uplink_mbps.values()
+    return type(decision) is PreemptLease
+
+
 class Controller:
     """A follower calls only `replay`. A leader calls the rest, then commits `take_output`.
 
@@ -154,6 +160,7 @@ class Controller:
         self.cells = CellLinks(state, self.scheduler_guard, self.apply)
         self.has_more_decisions = False
         self.has_more_grants = False  # The last plan granted leases, and has more decisions.
+        self.is_displacing = False  # Most of those leases replaced others, and filled no idle slot.
 
     @classmethod
     def load(cls, snapshot: bytes) -> "Controller":
@@ -397,10 +404,11 @@ class Controller:
         """Continue the leasing of the last plan(), whose other parts visit every job and worker."""
         self.has_more_decisions = self.has_more_grants = False
         state, scheduler, granted_count = self.state, self.scheduler, len(self._granted)
-        skip_count = 0
+        skip_count = displaced_count = 0
         for decision in islice(self.scheduler_guard.plan(should_stop), MAX_DECISIONS_PER_PLAN):
             if not isinstance(decision, GrantLease):
                 self._apply_decision(decision)
+                displaced_count += _is_displacement(decision)
                 if isinstance(decision, PreemptLease) and should_stop():
                     break
                 continue
@@ -423,7 +431,9 @@ class Controller:
             if should_stop():
                 break
         self.has_more_decisions = scheduler.has_pending_work
-        self.has_more_grants = self.has_more_decisions and len(self._granted) > granted_count
+        grant_count = len(self._granted) - granted_count
+        self.has_more_grants = self.has_more_decisions and grant_count > 0
+        self.is_displacing = 2 * displaced_count > grant_count
 
     @property
     def has_orders(self) -> bool:

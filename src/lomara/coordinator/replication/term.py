@@ -274,12 +274,15 @@ class Term:
         """Grant for the next batch while etcd commits this one.
 
         The solver alone gets no such steps: they delay submissions, each of which restarts it.
+        Nor does displacement during writes: the next submission may undo it.
         """
         append = asyncio.create_task(self._log.append(epoch, index, batch))
         try:
             await self._admit_waiters()
             for _ in range(MAX_STEPS_PER_APPEND):
                 if not self._controller.has_more_grants:
+                    break
+                if self._write_priority.is_active and self._controller.is_displacing:
                     break
                 await asyncio.wait([append], timeout=self._get_pause_seconds())
                 if append.done() or not self.is_active:
