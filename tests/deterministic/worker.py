@@ -188,6 +188,8 @@ class Worker:
                 self._apply_verdict(order)
             case link.StoreSum(blob_id) if blob_id in self._holds:
                 self._holds.pop(blob_id).set_result(None)
+            case link.FetchSum():
+                self._preparations.prefetch_sum(order)
             case link.PrepareRound():
                 self._preparations.start_preparation(order)
             case link.CompactSums() | link.AggregateRound() | link.ComposeJob():

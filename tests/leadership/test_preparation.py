@@ -118,6 +118,24 @@ def test_worker_of_a_box_without_its_release_is_asked_for_its_reports():
     assert [type(hint) for hint in hints] == [link.PrepareRound, link.SendReports]
 
 
+def test_reducer_fetches_an_early_sum_of_another_worker():
+    leader = PreparingLeader()
+    report = leader.create_sum(leader.leases[0])
+
+    leader.controller.preparer.record_sum("node1/0", link.SumHeld(report))
+
+    expected_hint = link.FetchSum(report.blob, "node1/0")
+    assert leader.controller.preparer.take_hints() == [(WORKER, expected_hint)]
+
+
+def test_sum_is_stored_at_once_if_its_round_ends_soon():
+    leader = PreparingLeader()
+    leader.controller.advance(leader.state.time + 59.9)
+    report = leader.create_sum(leader.leases[0])
+
+    assert link.StoreSum(report.blob.id) in leader.send_reports(link.SumHeld(report))
+
+
 def test_next_leader_ignores_a_result_that_it_did_not_order():
     leader = PreparingLeader()
     _, order = leader.hold_sums()

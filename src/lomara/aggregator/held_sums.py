@@ -19,6 +19,7 @@ MAX_HELD_SUM_BYTES = 16 * 10**6
 # Real time. A sum is held for about as long as a busy reducer takes to publish it.
 MIN_HOLD_SECONDS = 0.1
 HOLD_BYTES_PER_SECOND = 40e6
+MIN_SPARE_SECONDS = 1.5  # Before a lease's deadline, for the longest hold and the store after it.
 
 
 class HoldingSumWriter(SumWriter):
@@ -53,19 +54,21 @@ class HoldingSumWriter(SumWriter):
         else:
             super()._report_sum(report)
 
-    def _can_hold(self, ticket: Ticket, size: int) -> bool:
+    def _can_hold(self, tickets: list[Ticket], size: int) -> bool:
         """A round with a due time does not end with its last update."""
-        context = self._worker_context
+        context, ticket = self._worker_context, tickets[0]
+        spare_seconds = min(item.deadline for item in tickets) - context.link.get_cluster_time()
         return (
             size <= MAX_HELD_SUM_BYTES
             and not (ticket.due_time or context.link.is_paced or context.is_stopping)
+            and context.cluster_clock.to_real_seconds(spare_seconds) > MIN_SPARE_SECONDS
             and is_short_round(context, ticket.model)
         )
 
     async def _store_total(self, batch: Batch[SumKey], total: memoryview) -> SumStored:
         context = self._worker_context
         tickets = [self._members[update.lease].ticket for update in batch.updates]
-        if not self._can_hold(tickets[0], len(total)):
+        if not self._can_hold(tickets, len(total)):
             return await super()._store_total(batch, total)
         blob = await describe_blob(total, context.link.get_cluster_time())
         origin = SumOrigin(tickets[0].model.id, tickets[0].task_ids)

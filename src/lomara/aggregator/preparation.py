@@ -4,6 +4,7 @@ A PrepareRound is not committed, so its result counts only for an order with the
 """
 
 import asyncio
+import contextlib
 import logging
 import time
 from collections.abc import Awaitable, Callable, Collection
@@ -13,6 +14,7 @@ from lomara.aggregator.context import WorkerContext
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.link import (
     AggregateRound,
+    FetchSum,
     PrepareRound,
     RoundAggregated,
     RoundPrepared,
@@ -66,6 +68,15 @@ class PreparedRounds:
         preparation = _Preparation(order, time.monotonic() + PREPARATION_TIMEOUT_SECONDS)
         preparation.task = self._context.tasks.start(self._prepare_round(preparation, hint.sources))
         self._preparations[order.inputs.job] = preparation
+
+    def prefetch_sum(self, hint: FetchSum) -> None:
+        """Fetch a round's early sums while its other uploads continue."""
+
+        async def fetch_sum() -> None:
+            with contextlib.suppress(LomaraError):
+                await self._load_held_sum(hint.blob, hint.worker)
+
+        self._context.tasks.start(fetch_sum())
 
     def is_preparing(self, job_name: str, round_id: int) -> bool:
         preparation = self._preparations.get(job_name)

@@ -185,6 +185,8 @@ class Worker(IngestWorker[WorkerContext, HoldingSumWriter]):
                 self._sums.release_sum(blob_id)
             case link.SendReports():
                 context.link.end_collection()
+            case link.FetchSum():
+                self._rounds.preparations.prefetch_sum(order)
             case link.PrepareRound():
                 self._rounds.preparations.start_preparation(order)
             case link.CopyBlob(blob, progress_seconds):

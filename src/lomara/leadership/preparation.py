@@ -19,6 +19,7 @@ from lomara.leadership.round_orders import compute_order_digest, create_aggregat
 from lomara.leadership.short_rounds import has_short_rounds
 from lomara.protocol.link import (
     AggregateRound,
+    FetchSum,
     Hint,
     Order,
     PrepareRound,
@@ -34,6 +35,7 @@ from lomara.protocol.link import (
 MAX_PREPARED_UPDATE_COUNT = 1024
 # The reducer fetches every held sum. Beyond this total, adding them on their nodes is faster.
 MAX_HELD_BYTES = 32 * 10**6
+MAX_HOLD_SECONDS = 0.5  # Real seconds for which a worker may hold its largest sum.
 
 # Returns whether the job's round is due with these boxes, by its target_updates.
 CompletionTest = Callable[[Job, Round], bool]
@@ -92,10 +94,12 @@ class RoundPreparer:
             if lease_ids.isdisjoint(update.lease for update in item.report.updates)
         ]
         sums.append(HeldSum(worker_name, report))
-        if self._expects_further_sums(job, sums):
+        reducer = self._find_reducer(job)
+        if reducer is not None and self._expects_further_sums(job, sums):
+            if reducer != worker_name:
+                self._hints.append((reducer, FetchSum(report.blob, worker_name)))
             return
-        order = self._predict_order(job, sums)
-        if order is None or (reducer := self._find_reducer(job)) is None:
+        if reducer is None or (order := self._predict_order(job, sums)) is None:
             self.release_sums(job.name)
             return
         self._preparations[job.name] = _Preparation(reducer, order, is_sealed=False)
@@ -200,15 +204,19 @@ class RoundPreparer:
         return [item for item in sums if find_sum_leases(self._state, job, item.report)]
 
     def _expects_further_sums(self, job: Job, sums: list[HeldSum]) -> bool:
-        """Return whether the round needs more updates than these, and running leases have them."""
-        is_overdue = self._state.time >= get_end_time(job)
-        if is_overdue or job.sealed_round or _count_bytes(sums) > MAX_HELD_BYTES:
+        """Return whether the round has time to wait for more sums, needs them and can hold them."""
+        state = self._state
+        if job.sealed_round or state.get_time_after(MAX_HOLD_SECONDS) >= get_end_time(job):
             return False
+        leases = (state.boxes[box].leases[lease_id] for box, lease_id in job.leases.items())
+        open_leases = [lease for lease in leases if lease.train and lease.decision == "open"]
+        sum_count = max(len(sums), len({lease.upload_worker for lease in open_leases}))
         held_count = sum(len(item.report.updates) for item in sums)
-        leases = (self._state.boxes[box].leases[lease_id] for box, lease_id in job.leases.items())
-        open_count = sum(lease.train and lease.decision == "open" for lease in leases)
-        is_below_target = job.open_round.box_count + held_count < job.spec.target_count
-        return is_below_target and held_count < open_count
+        return (
+            sum_count * sums[0].report.blob.size <= MAX_HELD_BYTES
+            and held_count < len(open_leases)
+            and job.open_round.box_count + held_count < job.spec.target_count
+        )
 
     def _predict_order(self, job: Job, sums: list[HeldSum]) -> AggregateRound | None:
         """Return the order of the open round with `sums`, if they complete it."""

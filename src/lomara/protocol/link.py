@@ -575,6 +575,13 @@ class PrepareRound(Tagged):
     sources: dict[str, str]  # The worker of each held sum, by blob ID.
 
 
+class FetchSum(Tagged):
+    """Load this held sum into memory, because a PrepareRound is likely to follow."""
+
+    blob: Blob
+    worker: str  # It holds the sum.
+
+
 class StoreSum(Tagged):
     """No commit will publish this held sum as it is, so store it now."""
 
@@ -620,7 +627,7 @@ class ListBlobs(Tagged):
 
 
 # The orders that need no commit, and are safe from any leader.
-Hint = PrepareRound | StoreSum | SendReports
+Hint = PrepareRound | FetchSum | StoreSum | SendReports
 Order = (
     Directory
     | GrantLeases
@@ -639,6 +646,7 @@ Order = (
     | CompactSums
     | AggregateRound
     | PrepareRound
+    | FetchSum
     | StoreSum
     | SendReports
     | ComposeJob

@@ -100,6 +100,7 @@ class NodeBlobs:
         self.peers = BlobPeers(config)
         self._reads: SingleFlight[memoryview] = SingleFlight()
         self._loads: SingleFlight[memoryview] = SingleFlight()
+        self._held_loads: SingleFlight[memoryview] = SingleFlight()
         self._deleted_ids: list[str] = []  # Their files await the next deletion.
         self._repair_ids: set[str] = set()  # Of the repairs that run or wait.
         self._progress_time = 0.0  # Monotonic, of the last CopyProgress.
@@ -271,10 +272,15 @@ class NodeBlobs:
 
     async def load_held_blob(self, blob: Blob, holder: WorkerInfo) -> memoryview:
         """Load a blob that has no copy yet, from the memory of the worker that made it."""
-        if (data := self.memory_cache.get(blob.id)) is None:
+
+        async def fetch_blob() -> memoryview:
             data = self._buffers.allocate(blob.size)
             await self.peers.fetch(blob, data, [holder], blob.id, asks_own_node=True)
             self.memory_cache.add(blob.id, data)
+            return data
+
+        if (data := self.memory_cache.get(blob.id)) is None:
+            data = await self._held_loads.run(blob.id, fetch_blob)
         return data
 
     async def repair_copy(self, blob: Blob, progress_seconds: float | None = None) -> None:
