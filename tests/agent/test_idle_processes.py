@@ -37,12 +37,6 @@ def train(model, context):
     Path("pids").write_text(f"{os.getpid()}\\n")
     return TrainResult(model, 1)
 """
-RELAUNCHING_TRAINER = """
-import subprocess
-
-def train(model, context):
-    subprocess.run([sys.executable, "-m", sys.modules["__main__"].__spec__.name], check=True)
-"""
 
 
 @pytest.mark.slow
@@ -100,10 +94,3 @@ def test_idle_timeout_follows_the_intervals_between_leases(intervals, expected_s
 
     assert timeouts.get_timeout_seconds(tasks, now) == expected_seconds
     assert timeouts.get_timeout_seconds([Path("other")], now) == MIN_TIMEOUT_SECONDS
-
-
-async def test_relaunch_of_the_main_module_names_the_alternative(worker, tmp_path):
-    async with run_site(worker, install_trainer(tmp_path, RELAUNCHING_TRAINER)):
-        assert (await run_lease(worker, "box:1")).error_type == "CalledProcessError"
-
-    assert "ddp_spawn" in (tmp_path / "lomara-agent/trainer-logs/trainer.log").read_text()

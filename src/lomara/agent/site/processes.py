@@ -170,7 +170,7 @@ class TrainerProcess:
             raise
         self._worker_ids = set(reply.worker_ids)
         self.has_job_files |= reply.has_changed_files
-        if request.train and (reply.error_type or reply.member_error_type):
+        if reply.has_replicas or (request.train and (reply.error_type or reply.member_error_type)):
             await self.stop()
         if reply.error_type is None:
             return reply

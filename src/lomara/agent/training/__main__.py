@@ -1,7 +1,7 @@
 """A trainer process: `python -m lomara.agent.training ENTRY DESCRIPTOR`.
 
 It loads the trainer once, then serves one lease at a time over the socket DESCRIPTOR. Its output,
-which may quote patient data, goes to a local log file.
+which may quote patient data, goes to a local log file. Without arguments, it is a replica.
 """
 
 import json
@@ -19,13 +19,9 @@ from lomara.agent.training.execution import Execution, get_error_type
 from lomara.agent.training.leftovers import list_worker_ids, read_file_signatures
 from lomara.agent.training.loading import Trainer, is_forked_child, load_trainer
 from lomara.agent.training.messages import WorkReply, WorkRequest
+from lomara.agent.training.replicas import ReplicaSource, run_replica
 from lomara.agent.training.sources import ImportRecorder
 from lomara.runtime.process_trees import ProcessTree
-
-_RELAUNCH_ERROR = (
-    "the trainer ran its process's main module again, which is the agent's launcher and cannot "
-    'train; start other processes with multiprocessing, in Lightning with strategy="ddp_spawn"'
-)
 
 
 def _read_requests(channel: socket.socket, requests: queue.SimpleQueue[bytes]) -> None:
@@ -64,18 +60,18 @@ def _serve_request(trainer: Trainer, request: WorkRequest) -> WorkReply:
 
 
 def main() -> None:
+    sys.path.insert(0, os.getcwd())
+    # Cached bytecode would hide a replacement that keeps a file's size and modification second.
+    sys.dont_write_bytecode = True
     if len(sys.argv) != 3:
-        sys.exit(_RELAUNCH_ERROR)
+        run_replica()
     _, entry, descriptor = sys.argv
     del sys.argv[1:]  # A trainer's module may parse the command line when it is imported.
     channel = socket.socket(fileno=int(descriptor))
     channel.set_inheritable(False)
     requests: queue.SimpleQueue[bytes] = queue.SimpleQueue()
     threading.Thread(target=_read_requests, args=(channel, requests), daemon=True).start()
-    sys.path.insert(0, os.getcwd())
-    # Cached bytecode would hide a replacement that keeps a file's size and modification second.
-    sys.dont_write_bytecode = True
-    imports = ImportRecorder()
+    imports, replicas = ImportRecorder(), ReplicaSource(entry)
     try:
         trainer = load_trainer(entry)
     except BaseException as error:  # Includes the SystemExit of a trainer that calls sys.exit.
@@ -88,8 +84,10 @@ def main() -> None:
         imports.record_importable_modules()
     _send_reply(channel, WorkReply(), imports)
     while True:
-        request = msgspec.convert(json.loads(requests.get()), WorkRequest)
-        _send_reply(channel, _serve_request(trainer, request), imports)
+        replicas.offer_request(line := requests.get())
+        reply = _serve_request(trainer, msgspec.convert(json.loads(line), WorkRequest))
+        reply.has_replicas = replicas.has_replica_started()
+        _send_reply(channel, reply, imports)
 
 
 if __name__ == "__main__":

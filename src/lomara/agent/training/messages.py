@@ -75,3 +75,4 @@ class WorkReply(Struct):
     sources: dict[str, Signature | None] = {}  # The modules' files imported since the last reply.
     worker_ids: list[int] = []  # Of the child processes that may serve later leases.
     has_changed_files: bool = False  # In the request's watched_directory.
+    has_replicas: bool = False  # The process still counts on them, so it can serve no other lease.
