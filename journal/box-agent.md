@@ -22,6 +22,38 @@ the base model implies, and filters the scalars again.
 A trainer that knows nothing of merging runs once per member from the same base, and the cosines of
 its trunk deltas stand in for gradient cosines. That saves the upload but not the compute.
 
+### One process for a sweep
+
+A sandbox mounted its task's state directory, so no two tasks of a bundle shared a process.
+
+| Option | Verdict |
+| --- | --- |
+| Fork from a parent that has imported the bundle | The parent runs the tenant's code, so it cannot be trusted to confine its child. It also fails after threads, and loses a persistent `DataLoader`. Not built. |
+| Fork from a trusted parent with only installed packages | A bundle would choose what is imported outside the sandbox, and its own imports still repeat. Not built. |
+| Mount all of a tenant's state directories | A lease would see other tasks' files, private ones too. Not built. |
+| Replace the mounts of the running sandbox | Chosen. A small process outside the sandbox does it, in about 1.5 ms on a loaded machine. |
+
+It unmounts by descriptor, because the trainer can rename a mount point. Tasks that share a process are not protected from
+each other's code, which is the same bundle of the same tenant. Their random generators continue, so no two leases repeat a sequence.
+`/tmp` was promised to serve one job. Emptying it would break a cached path, so a process whose lease changes it stays with that job.
+
+### Idle processes
+
+A box is not told that a task has ended. A fixed timeout under a minute would repeat the import in every long round, and
+polling would load the coordinators. The timeout therefore follows the task's intervals, at the cost of one more import
+before the first long one is known.
+
+### The overhead of a lease
+
+A 50 kB lease had four fsyncs, and read every process's `stat` five times. A task's record is now written only when it
+changes. An upload's record is synced only with a residual: without one, a power loss costs at most an unacknowledged update,
+whose own file was never synced. The first plan, `/proc/PID/task/*/children`, failed because the kernel may lack it.
+A tree instead remembers the unrelated processes by ID and inode, and a stopped tree reuses its last scan, which leaves one listing of 0.3 ms.
+Together they took a lease from 52 to 13 ms on a loaded machine; they were not timed apart.
+
+With `privacy`, clipping in blocks took `bfloat16` from 1.29 to 1.09 models of private memory. `quantized` stayed at 1.37
+until its clipped stream went to a file, which gave 1.16.
+
 ## When a lease counts as uploaded
 
 A box can vanish, or reach its deadline, after writing its last byte and before reading `Received`.

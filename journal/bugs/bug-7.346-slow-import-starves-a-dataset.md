@@ -1,4 +1,4 @@
-# 7.346 A slow import can starve one dataset's task (open in part)
+# 7.346 A slow import can starve one dataset's task
 
 - **Found by:** the reviewer of 7.320, a model, on real processes.
 - **Symptom:** A box had one trainer process, withheld `timings`, and served two datasets' tasks with 5 s rounds. With a 15 s import, they published 20 and 0 versions in 150 s. In five runs of 90 s, with imports of 15 or 22 s, most leases expired and each task published 2 to 7. With one dataset, or the agent of 92ef98a, each published 17.
@@ -8,7 +8,8 @@
 - **Real run:** With the second task submitted 12 s later, the tasks published 7 and 7 versions in about 190 s, instead of 27 and 0 (one run each).
 - **Cost:** Each change of dataset still takes an import, now within a lease, so the task that had the process publishes less. A changed task, or a leader that starts from a snapshot, learns the time again from an expiry. A revoked lease can carry the error too, and the scheduler ignores it there.
 - **Failed attempt:** Learning the training time from every expired lease without timings left the buffered task starving, and extended 7.369 to those boxes.
-- **Open:** Code whose import has never succeeded on the box is not reported, because a hung import would get leases of 15 minutes. Neither is a private task's bundle, which could choose the error from the data. In the model, a sandboxed bundle's first import is then evicted for ever in 1 of 12 cases without `timings`. Sandboxed bundles never shared a process, so 7.320 did not cause that.
-- **Test:** `tests/scheduling/test_slow_imports.py`, whose sandboxed case is expected to fail, and `tests/agent/test_import_starvation.py`. The latter's expected failure was replaced: it gave the pool leases of no duration, which only waiting or sharing a process could pass.
+- **Left by that fix:** Code whose import has never succeeded on the box is not reported, because a hung import would get leases of 15 minutes. Neither is a private task's bundle, which could choose the error from the data. In the model, a sandboxed bundle's first import is then evicted for ever in 1 of 12 cases without `timings`. Sandboxed bundles never shared a process, so 7.320 did not cause that.
+- **Second fix:** Such an import is exempt from the process limit until its first use, while memory is spare, as in 7.64. `test_first_import_continues_beside_another_lease` tests the real pool, and the scheduler's model of the pool got the same rule. Without spare memory the starvation remains, as a stated limit.
+- **Test:** `tests/scheduling/test_slow_imports.py`, and `tests/agent/test_import_starvation.py`. The latter's expected failure was replaced: it gave the pool leases of no duration, which only waiting or sharing a process could pass.
 - **Follow-up, by a model that did not write the fix:** On a real box behind a gateway, with a 15 s import and no `timings`, two tasks, and three with suspension, all published before and after a failover and a cancellation. The nodes and gateway of 92ef98a accept and count `slow_import`, and the second task starves there, so the upgrade order in CHANGELOG.md matters. No timing left the box. The error tells the cluster, which sees each lease's duration anyway, that the lease waited for an import; docs/hospital.md now says so. The fix caused 7.373.
 - **Review of the tests:** Eight scheduler cases fail without `record_slow_import`. They use a model of the pool, so no test joins the real pool and the scheduler. The replacement dropped the passing case of one dataset on the real pool, which is restored. The rule for private bundles had no test, and now has one.

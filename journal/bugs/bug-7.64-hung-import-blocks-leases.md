@@ -16,6 +16,7 @@
   on a full box.
 - **Rejected:** If leases always preempt a check, a busy box never offers a slow trainer. If they preempt only one that
   uses no CPU, that holds for an import that waits for a server. An exemption of any size brings back 3.11.
-- **Still open:** A lease can wait for the time slice of an import that hangs with over 250 MB; that case of the test is
-  a strict xfail. Such an import cannot be told from a slow one, which needs the memory of a trainer for its whole
-  duration. With the first fix alone, the task got 29 versions in those 50 s (one run).
+- **Third fix:** The exemption extends to a fifth of the available memory, for a check without an open GPU. The test's
+  260 MB case was a strict xfail, and passes with 2 GB available.
+- **Limit:** Without that memory a lease can wait for the time slice. A hung import cannot be told from a slow one, which
+  needs its memory for its whole duration. With the first fix alone, the task got 29 versions in those 50 s (one run).
