@@ -18,7 +18,7 @@ from typing import Annotated, Literal
 
 from msgspec import UNSET, Meta, Struct, UnsetType
 
-from lomara.protocol.addresses import LOOPBACK_HOST, format_address, is_loopback
+from lomara.protocol.addresses import LOOPBACK_HOST, format_address, get_local_host, is_loopback
 from lomara.protocol.cells import MAX_CELL_COUNT, ROOT_CELL
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.validation import convert_table
@@ -284,6 +284,8 @@ class NodeSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True
     spool_budget_mb: PositiveInt | None = None
     memory_budget_mb: PositiveInt = 2_000  # For each worker.
     etcd_binary: str | None = None  # None: the one on PATH, or else a pinned download.
+    # For the node's certificate, such as a load balancer's. An earlier release refuses the key.
+    certificate_names: tuple[Host, ...] | UnsetType = UNSET
 
 
 class ClusterFile:
@@ -413,7 +415,7 @@ class NodeConfig:
     @cached_property
     def _local_host(self) -> str:
         """TLS accepts only a host in the certificate, which lacks a listen_host set later."""
-        host = {"0.0.0.0": LOOPBACK_HOST, "::": "::1"}.get(self.listen_host, self.listen_host)
+        host = get_local_host(self.listen_host)
         if host in (LOOPBACK_HOST, "::1"):
             return host
         hosts = list_certificate_hosts(load_certificate(self.credentials.certificate_path))

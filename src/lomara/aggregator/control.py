@@ -300,7 +300,7 @@ class ControlService:
         for connection in self._find_silent_connections():
             connection.socket.abort()
         try:
-            self._check_serving()
+            self.check_serving()
         except LomaraError as error:
             connections = list(self._connections.values())
             if error.code != "no_quorum":  # Leaving gradually spares the other workers a burst.
@@ -334,7 +334,7 @@ class ControlService:
         timeout_seconds = get_timeout_seconds(HEARTBEAT_CLUSTER_SECONDS)
         return [item for item in silent if now - item.last_message_time > timeout_seconds]
 
-    def _check_serving(self) -> None:
+    def check_serving(self) -> None:
         context = self._context
         context.link.check_quorum()
         if context.node in context.directory.draining_nodes:
@@ -342,7 +342,7 @@ class ControlService:
         context.check_running()
 
     def _check_admission(self) -> None:
-        self._check_serving()
+        self.check_serving()
         if len(self._connections) >= self._max_box_count:
             raise LomaraError("overloaded", f"the worker has {self._max_box_count} boxes")
         if len(self._joining) >= MAX_JOINING_COUNT or self._context.link.is_congested:

@@ -10,9 +10,10 @@ import msgspec
 from lomara.aggregator.access import AccessPolicy
 from lomara.aggregator.control import HELLO_TIMEOUT_SECONDS, ControlService
 from lomara.aggregator.statistics import STATISTICS_PATH, WorkerStatistics
-from lomara.protocol.api import HTTP_STATUS_BY_CODE, ErrorResponse
+from lomara.protocol.api import HTTP_STATUS_BY_CODE, Empty, ErrorResponse
 from lomara.protocol.box import CONTROL_PATH
 from lomara.protocol.errors import RETRYABLE_CODES, LomaraError
+from lomara.runtime.probes import READINESS_PATH
 from lomara.transport.tls import accept_stream
 from lomara.transport.upgrade import receive_request, send_json_response
 
@@ -44,12 +45,16 @@ class ControlPort:
                     self._control.accept_box(stream, request, peer)
                     stack.pop_all()
                     return
-                if route != ("GET", STATISTICS_PATH):
+                if route == ("GET", READINESS_PATH):
+                    self._control.check_serving()
+                    status, body = 200, Empty()
+                elif route == ("GET", STATISTICS_PATH):
+                    self._access.check_role(peer, "node", "operator")
+                    status, body = 200, self._get_statistics()
+                else:
                     raise LomaraError(
                         "not_found", f"expected GET {CONTROL_PATH} or GET {STATISTICS_PATH}"
                     )
-                self._access.check_role(peer, "node", "operator")
-                status, body = 200, self._get_statistics()
             except LomaraError as error:
                 status = 503 if error.code in RETRYABLE_CODES else HTTP_STATUS_BY_CODE[error.code]
                 body = ErrorResponse(error.code, error.message)

@@ -5,7 +5,12 @@ from typing import Annotated
 
 import typer
 
-from lomara.cli.options import DEFAULT_CLUSTER_DIRECTORY, ClusterDirectoryOption, JsonOption
+from lomara.cli.options import (
+    DEFAULT_CLUSTER_DIRECTORY,
+    CertificateNamesOption,
+    ClusterDirectoryOption,
+    JsonOption,
+)
 from lomara.cli.output import print_json, print_table, print_warning
 
 app = typer.Typer(no_args_is_help=True, help="List and reissue certificates, without a cluster.")
@@ -48,6 +53,7 @@ def reissue_certificates(
             "Default: those of the cluster directory."
         ),
     ] = None,
+    certificate_names: CertificateNamesOption = None,
     directory: ClusterDirectoryOption = DEFAULT_CLUSTER_DIRECTORY,
     as_json: JsonOption = False,
 ) -> None:
@@ -58,6 +64,8 @@ def reissue_certificates(
     from lomara.deployment.initialize import ClusterDirectory
 
     cluster = ClusterDirectory(directory)
+    if certificate_names:
+        reissue.add_certificate_names(cluster, certificate_names)
     latest = asyncio.run(reissue.find_latest_cluster(cluster))
     if not paths:
         for path in reissue.list_revoked_paths(cluster, latest):

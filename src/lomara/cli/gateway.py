@@ -1,11 +1,18 @@
 """`lomara gateway` and `lomara gateways`."""
 
+from functools import partial
 from pathlib import Path
 from typing import Annotated
 
 import typer
 
-from lomara.cli.options import JsonOption, ProfileOption
+from lomara.cli.options import (
+    JsonOption,
+    ProbeAddressOption,
+    ProfileOption,
+    TokenFileOption,
+    select_token,
+)
 from lomara.cli.output import create_client, format_size, print_json, print_table
 
 
@@ -20,14 +27,18 @@ def start_gateway(
     name: Annotated[
         str | None, typer.Option(help="The name to enrol under. Default: HOST_NAME-gateway.")
     ] = None,
+    token_file: TokenFileOption = None,
+    probe_address: ProbeAddressOption = None,
 ) -> None:
     """Run a site's gateway, which serves the site's boxes and sends only their sums onward."""
     from lomara.gateway.policy import load_gateway_policy
     from lomara.gateway.service import run_gateway
+    from lomara.runtime.probes import run_with_probes
     from lomara.runtime.process import run_process
 
     gateway_policy = load_gateway_policy(policy)
-    run_process("gateway", lambda: run_gateway(gateway_policy, token, name))
+    serve = partial(run_gateway, gateway_policy, select_token(token, token_file), name)
+    run_process("gateway", partial(run_with_probes, probe_address, serve))
 
 
 def list_gateways(profile: ProfileOption = None, as_json: JsonOption = False) -> None:

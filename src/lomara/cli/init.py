@@ -3,9 +3,15 @@
 from typing import Annotated
 
 import typer
+from msgspec import UNSET
 
 from lomara.cli.fleet import FleetOption
-from lomara.cli.options import DEFAULT_CLUSTER_DIRECTORY, CellsOption, ClusterDirectoryOption
+from lomara.cli.options import (
+    DEFAULT_CLUSTER_DIRECTORY,
+    CellsOption,
+    CertificateNamesOption,
+    ClusterDirectoryOption,
+)
 from lomara.cli.zones import ZonesOption, print_zone_warnings
 from lomara.protocol.addresses import LOOPBACK_HOST, is_loopback
 from lomara.protocol.errors import LomaraError
@@ -40,6 +46,7 @@ def initialize_cluster(
         int | None,
         typer.Option(help="One more port, such as 443, for everything that gateways need."),
     ] = None,
+    certificate_names: CertificateNamesOption = None,
     etcd: Annotated[str | None, typer.Option(help="The etcd binary on each node.")] = None,
     time_scale: Annotated[float, typer.Option(help="Cluster seconds per real second.")] = 1.0,
     fleet: FleetOption = False,
@@ -67,7 +74,12 @@ def initialize_cluster(
                 f"--host {node.host} is unreachable with --listen {listen}; "
                 "pass --listen 0.0.0.0 to accept connections from other machines",
             )
-    settings = NodeSettings(listen_host=listen, etcd_binary=etcd, shared_port=shared_port)
+    settings = NodeSettings(
+        listen_host=listen,
+        etcd_binary=etcd,
+        shared_port=shared_port,
+        certificate_names=tuple(certificate_names or ()) or UNSET,
+    )
     cluster = create_cluster(
         directory,
         nodes,

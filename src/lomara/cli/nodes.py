@@ -6,18 +6,23 @@ from typing import Annotated
 import typer
 
 from lomara.cli.fleet import FleetOption
-from lomara.cli.options import DEFAULT_CLUSTER_DIRECTORY, ClusterDirectoryOption
+from lomara.cli.options import DEFAULT_CLUSTER_DIRECTORY, ClusterDirectoryOption, ProbeAddressOption
 from lomara.cli.zones import ZonesOption, print_zone_warnings
 from lomara.protocol.cells import MAX_CELL_COUNT
 
 
 def run_node(
     directory: Annotated[Path, typer.Argument(help="A node directory from `lomara init`.")],
+    state_directory: Annotated[
+        Path | None,
+        typer.Option(help="Where the node writes, so that its own directory can be read-only."),
+    ] = None,
+    probe_address: ProbeAddressOption = None,
 ) -> None:
     """Run one server node in the foreground."""
     from lomara.deployment import node
 
-    node.run_node(directory)
+    node.run_node(directory, state_directory, probe_address)
 
 
 def start_cluster(

@@ -8,6 +8,7 @@ from typer.core import TyperGroup
 from typer.models import TyperPath
 
 from lomara.protocol.cells import MAX_CELL_COUNT
+from lomara.protocol.errors import LomaraError
 from lomara.runtime.paths import expand_path
 
 DEFAULT_CLUSTER_DIRECTORY = Path(".lomara")
@@ -49,6 +50,30 @@ ProfileOption = Annotated[
 CellsOption = Annotated[
     int, typer.Option(min=1, max=MAX_CELL_COUNT, help="Logs and leaders, which divide the sites.")
 ]
+CertificateNamesOption = Annotated[
+    list[str] | None,
+    typer.Option(
+        "--certificate-name",
+        help="A further DNS name or IP address for every node, such as a load balancer's.",
+    ),
+]
+ProbeAddressOption = Annotated[
+    str | None,
+    typer.Option(
+        envvar="LOMARA_PROBE_ADDRESS", help="HOST:PORT for /healthz and /readyz, without TLS."
+    ),
+]
+TokenFileOption = Annotated[
+    Path | None, typer.Option(envvar="LOMARA_TOKEN_FILE", help="A file that has the token.")
+]
 JsonOption = Annotated[bool, typer.Option("--json", help="Print JSON.")]
 TaskArgument = Annotated[str, typer.Argument(help="The task's name.")]
 SiteOption = Annotated[str | None, typer.Option(help="Default: a site administrator's own site.")]
+
+
+def select_token(token: str | None, token_path: Path | None) -> str | None:
+    if token_path is None:
+        return token
+    if token is not None:
+        raise LomaraError("invalid", "expected --token or --token-file, but got both")
+    return token_path.read_text(encoding="utf-8-sig", errors="replace")

@@ -181,6 +181,7 @@ class ClusterDirectory:
         credentials = Credentials(self.get_node_directory(name))
         hosts = {node.host, node.peer_host or node.host, "localhost", LOOPBACK_HOST, "::1"}
         hosts |= {settings.listen_host} - {"0.0.0.0", "::"}
+        hosts.update(settings.certificate_names or ())
         key = _find_unrevoked_key(credentials, cluster)
         identity = Identity("node", name, serial=credentials.load_identity().serial if key else "")
         self.issue_credentials(credentials, identity, NODE_LIFETIME, hosts, key)

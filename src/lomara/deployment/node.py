@@ -10,6 +10,7 @@ import struct
 import sys
 import time
 from collections.abc import Iterator
+from functools import partial
 from pathlib import Path
 
 from lomara.config import CLUSTER_FILE_NAME, SUPERVISOR_PORT, NodeConfig, load_node_config
@@ -21,10 +22,13 @@ from lomara.consensus.messages import get_key
 from lomara.consensus.peers import SupervisorClient
 from lomara.consensus.serials import store_node_serial
 from lomara.deployment.node_list import NodeListSelector, NodeListWriter, confirm_node_list
+from lomara.deployment.readiness import find_node_problem
 from lomara.deployment.staged_data import install_staged_data
+from lomara.deployment.state_directory import prepare_state_directory
 from lomara.protocol.cells import ROOT_CELL
 from lomara.protocol.errors import LomaraError
 from lomara.runtime.children import stop_children
+from lomara.runtime.probes import Readiness, run_with_probes
 from lomara.runtime.process import run_process
 from lomara.runtime.services import Service
 from lomara.security.expiry import NODE_REMEDY, list_expiry_warnings
@@ -41,17 +45,24 @@ SERVER_STOP_TIMEOUT_SECONDS = 15.0
 _FILE_LOCK = struct.Struct("hhqqi")  # struct flock: type, whence, start, length, pid.
 
 
-async def serve_node(directory: Path) -> None:
+async def serve_node(
+    directory: Path, state_directory: Path | None = None, readiness: Readiness | None = None
+) -> None:
     """Run until cancelled, or until the node is removed from the cluster."""
     config = load_node_config(directory)
-    with _lock_node_directory(config.directory):
+    with _lock_node_directory(state_directory or config.directory):
+        if state_directory is not None:
+            prepare_state_directory(directory, state_directory)
+            config = load_node_config(directory := state_directory)
         if config.spec.is_coordinator:  # A refused etcd leaves the data as it is.
             await asyncio.to_thread(find_node_etcd, config)
         install_staged_data(config)
         config = load_node_config(directory)
         if listen_error := find_listen_error(config.listen_host, config.listen_ports):
             raise LomaraError("conflict", listen_error)
-        config.credentials.create_client_context()  # Names an expired certificate at once.
+        context = config.credentials.create_client_context()  # Names an expired certificate.
+        if readiness is not None:
+            readiness.find_problem = partial(find_node_problem, config, context)
         writer = NodeListWriter(config)
         dependencies: list[Service] = []  # The servers need these until they have stopped.
         servers: list[Service] = []
@@ -148,7 +159,16 @@ async def _follow_cluster(
 
 @contextlib.contextmanager
 def _lock_node_directory(directory: Path) -> Iterator[None]:
-    with (directory / LOCK_FILE_NAME).open("w") as lock_file:
+    try:
+        directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        lock_file = (directory / LOCK_FILE_NAME).open("w")
+    except OSError as error:
+        raise LomaraError(
+            "invalid",
+            f"{directory} must be writable: {error.strerror}. To keep a node's own directory "
+            "read-only, name a writable one with --state-directory",
+        ) from error
+    with lock_file:
         try:
             fcntl.lockf(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except OSError as error:
@@ -171,10 +191,13 @@ def find_node_pid(directory: Path) -> int | None:
     return None if lock_type == fcntl.F_UNLCK else int(pid)
 
 
-def run_node(directory: Path) -> None:
+def run_node(
+    directory: Path, state_directory: Path | None = None, probe_address: str | None = None
+) -> None:
     # The servers scale by processes; a BLAS thread pool in each would only contend.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
-    run_process("node", lambda: serve_node(directory))
+    serve = partial(serve_node, directory, state_directory)
+    run_process("node", partial(run_with_probes, probe_address, serve))
 
 
 if __name__ == "__main__":

@@ -1,15 +1,19 @@
 """New certificates for existing users and nodes, from the cluster directory alone."""
 
+from collections.abc import Sequence
 from pathlib import Path
 
+import msgspec
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric import ec
 
-from lomara.config import ClusterConfig
+from lomara.config import NODE_FILE_NAME, ClusterConfig, NodeSettings
 from lomara.deployment.initialize import ClusterDirectory
 from lomara.deployment.membership import connect_operator
 from lomara.protocol.errors import LomaraError
+from lomara.protocol.validation import convert_table
 from lomara.runtime.files import write_file_atomically
+from lomara.runtime.toml import load_toml, save_toml
 from lomara.security.certificates import (
     BOX_LIFETIME,
     NODE_LIFETIME,
@@ -68,6 +72,17 @@ def reissue_certificates(
     return paths
 
 
+def add_certificate_names(directory: ClusterDirectory, names: Sequence[str]) -> None:
+    """Record them in the directory's copy of each node.toml, for every later certificate."""
+    for node in directory.load_config().nodes:
+        path = directory.get_node_directory(node.name) / NODE_FILE_NAME
+        if path.exists():
+            settings = load_toml(path, NodeSettings)
+            all_names = dict.fromkeys([*(settings.certificate_names or ()), *names])
+            table = msgspec.to_builtins(settings) | {"certificate_names": list(all_names)}
+            save_toml(path, convert_table(table, NodeSettings, "--certificate-name"))
+
+
 async def report_node_serials(directory: ClusterDirectory, paths: list[Path]) -> None:
     """Store the serials of the node certificates among `paths`, if the cluster has a quorum."""
     identities = [get_certificate_identity(load_certificate(path)) for path in paths]
@@ -94,5 +109,7 @@ def _sign_again(directory: ClusterDirectory, cluster: ClusterConfig, path: Path)
         cluster.get_node(identity.name)  # A removed node gets no certificate.
         cluster.check_certificate(identity)  # Neither does the key of a replaced machine.
         hosts = list_certificate_hosts(certificate)
+        if (settings_path := directory.get_node_directory(identity.name) / NODE_FILE_NAME).exists():
+            hosts += load_toml(settings_path, NodeSettings).certificate_names or ()
     lifetime = _LIFETIME_BY_ROLE.get(identity.role, USER_LIFETIME)
     return directory.sign_public_key(identity, public_key, lifetime, hosts)

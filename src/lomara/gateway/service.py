@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import logging
 import os
+from functools import partial
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -13,7 +14,9 @@ from lomara.agent.site.egress import EgressLog
 from lomara.agent.site.identity import follow_coordinators, load_or_enrol, maintain_certificate
 from lomara.gateway.policy import GatewayDirectory, GatewayPolicy, find_source_host
 from lomara.gateway.worker import fetch_settings
+from lomara.protocol.addresses import format_address, get_local_host
 from lomara.protocol.errors import LomaraError
+from lomara.protocol.gateways import get_gateway_server_name
 from lomara.runtime.children import stop_children
 from lomara.runtime.files import (
     create_state_directory,
@@ -22,8 +25,10 @@ from lomara.runtime.files import (
     sync_directory,
     write_file_if_changed,
 )
+from lomara.runtime.probes import Readiness, describe_unready_servers
 from lomara.runtime.services import Service
 from lomara.runtime.toml import encode_toml
+from lomara.security.credentials import Credentials
 from lomara.transport.listener import find_listen_error
 
 logger = logging.getLogger(__name__)
@@ -31,7 +36,9 @@ logger = logging.getLogger(__name__)
 STOP_TIMEOUT_SECONDS = 3.0
 
 
-async def run_gateway(policy: GatewayPolicy, token: str | None, name: str | None) -> None:
+async def run_gateway(
+    policy: GatewayPolicy, token: str | None, name: str | None, readiness: Readiness | None = None
+) -> None:
     """Serve until cancelled. A gateway without an identity first enrols as `name`."""
     directory = GatewayDirectory(Path(policy.state_directory))
     create_state_directory(directory.path)
@@ -60,6 +67,9 @@ async def run_gateway(policy: GatewayPolicy, token: str | None, name: str | None
         site = credentials.load_identity().scope
         logger.info("started", extra={"site": site, "host": host, "ports": list(policy.ports)})
 
+        if readiness is not None:
+            readiness.find_problem = partial(_find_problem, policy, credentials, site)
+
         def restart_workers() -> None:
             for worker in workers:
                 worker.process.terminate()
@@ -78,6 +88,20 @@ async def run_gateway(policy: GatewayPolicy, token: str | None, name: str | None
                 )
         finally:
             await stop_children([worker.process for worker in workers], STOP_TIMEOUT_SECONDS)
+
+
+async def _find_problem(policy: GatewayPolicy, credentials: Credentials, site: str) -> str:
+    try:
+        context = credentials.create_client_context()
+        context.load_verify_locations(credentials.client_authority_path)
+    except (LomaraError, OSError):
+        return "its certificate cannot be used"
+    host = get_local_host(policy.listen_host or "")
+    origins = {
+        f"worker {index}": f"https://{format_address(host, port)}"
+        for index, port in enumerate(policy.ports[::2])
+    }
+    return await describe_unready_servers(origins, context, get_gateway_server_name(site))
 
 
 def _reassign_held_updates(directory: GatewayDirectory, worker_count: int) -> None:

@@ -13,6 +13,11 @@ def format_address(host: str, port: int) -> str:
     return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
 
 
+def get_local_host(listen_host: str) -> str:
+    """Return the host at which a listener is reached from its own machine."""
+    return {"0.0.0.0": LOOPBACK_HOST, "::": "::1"}.get(listen_host, listen_host)
+
+
 def parse_address(address: str) -> tuple[str, int]:
     """Return the host and the port."""
     try:

@@ -13,6 +13,7 @@ from lomara.agent.site.policy import Policy
 from lomara.agent.site.reloading import follow_policy
 from lomara.agent.site.storage import StateDirectory
 from lomara.protocol.errors import LomaraError
+from lomara.runtime.probes import Readiness
 from lomara.security.profile import Profile
 
 # A box joins without the trainers that take longer to import, and offers them later.
@@ -38,17 +39,23 @@ async def open_site(policy: Policy) -> AsyncIterator[SiteHost]:
 
 
 async def run_agent(
-    policy_path: Path, policy: Policy, token: str | None, box_name: str | None
+    policy_path: Path,
+    policy: Policy,
+    token: str | None,
+    box_name: str | None,
+    readiness: Readiness | None = None,
 ) -> None:
     """Serve leases until cancelled. A box without an identity first enrols as box_name."""
     async with open_site(policy) as site:
         profile = await load_or_enrol(
             site.state.identity_directory, token, "box", box_name, policy.proxy, site.egress_log
         )
-        await _serve_leases(site, profile, policy_path)
+        await _serve_leases(site, profile, policy_path, readiness or Readiness())
 
 
-async def _serve_leases(site: SiteHost, profile: Profile, policy_path: Path) -> None:
+async def _serve_leases(
+    site: SiteHost, profile: Profile, policy_path: Path, readiness: Readiness
+) -> None:
     credentials = profile.credentials
     identity = credentials.load_identity()
     context = credentials.create_client_context()
@@ -56,6 +63,13 @@ async def _serve_leases(site: SiteHost, profile: Profile, policy_path: Path) -> 
         profile.coordinators, context, insecure=profile.insecure, proxy=site.policy.proxy
     ) as connector:
         box = site.create_box(identity.name, identity.scope, connector)
+
+        async def find_problem() -> str:
+            if site.policy_error:
+                return "the policy file has an error"
+            return "" if box.connected.is_set() else "not connected to the cluster"
+
+        readiness.find_problem = find_problem
 
         def use_renewed_certificate() -> None:
             box.transfers.set_ssl_context(connector.ssl_context)
