@@ -133,6 +133,7 @@ class CommandSequence:
             self.change_status: 2,
             self.delete_task: 2,
             self.set_weight: 2,
+            self.change_work: 1,
             self.split_job: 1,
             self.pin_version: 1,
             self.fork_task: 2,
@@ -190,7 +191,7 @@ class CommandSequence:
             *(("data",), ("trainer", "other"), choose([None, None, None, ("north",)])),
             max_suspended_leases=choose([0, 2]),
             bundles=None,
-            features=("config_lists", "clipping", "quantized"),
+            features=("config_lists", "clipping", "quantized", "elastic"),
         )
         box = self.state.boxes.get(name)
         if box and self.draw_bool(0.9):
@@ -218,6 +219,10 @@ class CommandSequence:
                 link.ReserveMembers(self.create_blob().digest, [lease.id], False),
             ]
             self.report(self.random.choice(reports))
+
+    def change_work(self):
+        for lease in self.sample_leases(2):
+            self.request(commands.ChangeWork(lease.id, self.random.choice([0.3, 1.0, 2.0])))
 
     def release_revoked_leases(self):
         for lease in self.list_leases():

@@ -14,12 +14,13 @@ PARTITION = [
 ]
 
 
-def create_weighted_round(weights, total_weight, step, **keys):
+def create_weighted_round(weights, total_weight, step, work_fraction=None, **keys):
     """Two boxes with 100 samples each send the deltas 1 and 3."""
     lease_ids, events = ["box-0:1", "box-1:1"], []
     for lease_id, delta in zip(lease_ids, (1.0, 3.0), strict=True):
         start, end, ack = create_lease(lease_id, "a", 1, 10, base_versions=(0,))
         events += [start, replace(end, sample_count=100, sketch={"a": [delta]}), ack]
+        events[-2].work_fraction = work_fraction
     keys |= {"weights": weights, "total_weight": total_weight, "sketch": [step]}
     return [*events, create_version("a", 1, 20, lease_ids, **keys)]
 
@@ -51,6 +52,16 @@ CASES = {
     "negligible weight": ("exactly_once", "weight", create_weighted_round([1e-12, 100], 100, 3)),
     "unchanged model": ("exactly_once", "total_weight", create_weighted_round([100] * 2, 1e12, 0)),
     "doubled step": ("exactly_once", "total_weight", create_weighted_round([100] * 2, 100, 4)),
+    "unreported work": (
+        "exactly_once",
+        "work_scale 2; expected 1",
+        create_weighted_round([100] * 2, 200, 4, work_scale=2.0),
+    ),
+    "unscaled step": (
+        "exactly_once",
+        "sketch changed",
+        create_weighted_round([100] * 2, 200, 2, work_fraction=2.0, work_scale=2.0),
+    ),
     "false due times": ("exactly_once", "before version 2", LEASE + create_rounds(3, due_time=0)),
     "no publication": (
         "exactly_once",

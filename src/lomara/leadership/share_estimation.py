@@ -3,6 +3,7 @@
 from collections.abc import Sequence
 
 import numpy as np
+from msgspec.structs import replace
 
 from lomara.core.jobs.demand import is_waiting_for_members
 from lomara.core.rounds.sealing import MAX_ROUND_FACTOR
@@ -10,9 +11,11 @@ from lomara.leadership.availability import FAILING
 from lomara.leadership.feasibility import SNAPSHOT_TOLERANCE, Obstacle, find_obstacle
 from lomara.protocol.api import Outlook, ShareStatus
 from lomara.protocol.tasks import TaskSpec
+from lomara.protocol.work import WorkBounds
 from lomara.scheduling import policy
 from lomara.scheduling.cluster_fleet import ClusterFleet, take_snapshot
 from lomara.scheduling.drf import Claim
+from lomara.scheduling.elasticity import can_extend_leases
 from lomara.scheduling.jobs import JobState
 from lomara.scheduling.planner import estimate_entitlements
 from lomara.scheduling.requirements import Requirements
@@ -26,6 +29,7 @@ Demand = tuple[TaskSpec, Supply, float]
 # A limit is taken to bind when the entitlement is this near to it.
 BINDING_FRACTION = 0.95
 MAX_CONFLICT_COUNT = 5
+RECOMMENDED_BOUNDS = WorkBounds(0.5, 3.0)
 
 
 def forecast_outlook(
@@ -70,6 +74,23 @@ def forecast_outlook(
         others = [demand for demand in demands if demand[2] > 0]
     obstacle = find_obstacle(scheduler, requirements, fleet)
     return _create_outlook((spec, supply, float(counts[-1])), others, slot_count, obstacle)
+
+
+def advise_work_bounds(spec: TaskSpec, outlook: Outlook | None) -> list[str]:
+    """Recommend elastic leases to a task whose forecast misses the promised share."""
+    if outlook is None or not 0 < outlook.expected_share < policy.PROMISED_SHARE:
+        return []
+    if spec.max_work_fraction >= RECOMMENDED_BOUNDS.max_fraction or not spec.train_seconds:
+        return []
+    if not can_extend_leases(replace(spec, max_work_fraction=RECOMMENDED_BOUNDS.max_fraction)):
+        return []
+    min_fraction = min(spec.min_work_fraction, RECOMMENDED_BOUNDS.min_fraction)
+    return [
+        f"the task can expect {outlook.expected_share:.0%} of its entitlement, because leases of "
+        f"fixed length leave slots idle before each seal. Set min_work_fraction = {min_fraction:g} "
+        f"and max_work_fraction = {RECOMMENDED_BOUNDS.max_fraction:g}, and let the trainer loop "
+        "over context.iterate_steps(), so that its leases train until the round ends"
+    ]
 
 
 def get_outlook(
@@ -160,7 +181,10 @@ def _get_duty(spec: TaskSpec, supply: Supply, slot_count: float) -> float:
     if not spec.max_leases:  # Delayed rounds also differ in phase, so they fill each other's gaps.
         factor *= factor
     fraction = supply.lease_seconds / spec.round_seconds  # No lease starts this close to a seal.
-    return max(min(fraction, 1.0), 1 - fraction / factor / 2)
+    duty = max(min(fraction, 1.0), 1 - fraction / factor / 2)
+    if can_extend_leases(spec):  # The last lease of a round trains for part of the idle time.
+        duty += (spec.max_work_fraction - 1) * spec.train_seconds / spec.round_seconds
+    return min(duty, 1.0)
 
 
 def _create_outlook(

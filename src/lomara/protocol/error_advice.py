@@ -37,6 +37,8 @@ def list_error_advice(
         "declares; `lomara try` names it",
         ARRAY_VALUES_ERROR: "an array of `evaluate` has NaN, infinity or values that are no real "
         "numbers; omit missing values from its sums, as lomara.metrics does",
+        "invalid_work_fraction": "the result's work_fraction is not a positive number; report the "
+        "steps taken over the usual steps, or leave it None",
         "no_evaluation": "the trainer has no `evaluate`, or it returns no scalar that the task "
         "and the site's policy allow; correct that, or set evaluation_box_count=0",
         "timeout": "`evaluate` outlasted its lease; if it does not hang, raise round_seconds",

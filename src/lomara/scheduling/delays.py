@@ -45,6 +45,8 @@ def plan_delays(
             job.wait_check_time = now + (not job.job.spec.target_updates) * policy.SWEEP_SECONDS
             if end_time := _compute_wait_time(state, fleet, job):
                 yield DelayRound(job.job.name, end_time)
+        if job.fills_rounds and (end_time := _compute_upload_wait_time(job, now)):
+            yield DelayRound(job.job.name, end_time)
     synchronous_jobs = [job for job in jobs if job.is_synchronous]
     jobs = [job for job in synchronous_jobs if _count_missing_seconds(job, now) > 0]
     boxes = queue.list_idle_boxes() if jobs else []
@@ -61,6 +63,14 @@ def plan_delays(
             counts = Counter({box: n for box, n in counts.items() if box not in queue.changed})
         leases = _assign_idle_slots(group, synchronous_jobs, counts, step, now)
         yield from _extend_rounds(group, peers, leases, free_slot_counts, step, now)
+
+
+def _compute_upload_wait_time(job: JobState, now: float) -> float | None:
+    """Leases that train to their deadline would all be lost to a slow commit or a failover."""
+    seconds = min(policy.MAX_SEAL_WAIT_SECONDS, job.job.spec.round_seconds / 2)
+    is_due = job.end_time - seconds <= now < job.end_time and job.job.leases
+    is_delayed = job.job.open_round.delayed_end_time > job.end_time
+    return job.end_time + seconds if is_due and not is_delayed else None
 
 
 def _compute_wait_time(state: ClusterState, fleet: Fleet, job: JobState) -> float | None:
@@ -108,7 +118,7 @@ def _compute_wait_time(state: ClusterState, fleet: Fleet, job: JobState) -> floa
 
 def _count_missing_seconds(job: JobState, now: float) -> float:
     """Return the slot-seconds that a synchronous job must still start in its open round."""
-    if not job.is_open or now >= job.end_time:
+    if not job.is_open or now >= job.end_time or job.fills_rounds:
         return 0.0
     seconds = get_least_share(job, 0.0) * job.round_seconds
     seconds += job.opening_lag - policy.DELAY_LAG_SECONDS

@@ -6,11 +6,12 @@ from operator import attrgetter
 
 import numpy as np
 
-from lomara.core.commands import ChangeSlices, DelayRound, GrantLease, PreemptLease
+from lomara.core.commands import ChangeSlices, ChangeWork, DelayRound, GrantLease, PreemptLease
 from lomara.core.leases.resources import get_reserved_resources
 from lomara.core.state import CAPACITY_TOLERANCE, ClusterState
 from lomara.scheduling import policy
 from lomara.scheduling.displacement import Displacement, get_value, is_excess
+from lomara.scheduling.elastic import choose_granted_fraction
 from lomara.scheduling.estimates import expire_estimates
 from lomara.scheduling.evaluations import create_evaluation_offers
 from lomara.scheduling.fleet import BoxState, HeldLease
@@ -22,7 +23,7 @@ from lomara.scheduling.packing import Packing, divide_uplink, keep_slices
 from lomara.scheduling.preferences import Preferences
 from lomara.scheduling.work import Work, compute_grant_deadline, create_offer, create_remainder
 
-Decision = GrantLease | ChangeSlices | PreemptLease | DelayRound
+Decision = GrantLease | ChangeSlices | ChangeWork | PreemptLease | DelayRound
 
 _SLACK = 1 + CAPACITY_TOLERANCE / 4
 # An offer of a job that is under its floor is worth at least this.
@@ -307,7 +308,8 @@ def _create_decisions(
         if work.held is None:
             size = (work.slot_count, work.compute_units or work.job.compute_units, uplink)
             deadline = compute_grant_deadline(box, work, uplink, now)
-            grant = GrantLease(name, work.job.job.name, *size, deadline, work.work_fraction)
+            work_fraction = choose_granted_fraction(box, work, uplink, now)
+            grant = GrantLease(name, work.job.job.name, *size, deadline, work_fraction)
             grant.evaluation = work.evaluation
             decisions.append(grant)
         elif uplink != work.held.uplink_mbps:

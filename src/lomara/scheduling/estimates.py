@@ -4,6 +4,7 @@ import math
 
 from lomara.core.jobs.quantization import count_upload_bytes
 from lomara.protocol.box import Release
+from lomara.protocol.work import compute_upload_reserve
 from lomara.scheduling import policy
 from lomara.scheduling.fleet import BoxState, BoxTime, HeldLease
 from lomara.scheduling.jobs import JobState
@@ -16,6 +17,26 @@ def estimate_fixed_seconds(box: BoxState, job: JobState, work_fraction: float) -
     """Return the time of the download and the training, which no uplink slice changes."""
     download_seconds = job.downloads.estimate_seconds(box.box.name, box.capacity.downlink_mbps)
     return download_seconds + estimate_train_seconds(box, job) * work_fraction
+
+
+def estimate_training_end(box: BoxState, held: HeldLease, now: float) -> float:
+    """Return the run time at which a training lease starts its upload.
+
+    That of an elastic lease depends on its slice and its work until then. So call this after each
+    change of either, and the result stays once it has passed.
+    """
+    job, lease = held.job, held.lease
+    seconds = estimate_fixed_seconds(box, job, lease.work_fraction)
+    if not held.is_adjustable:
+        return seconds
+    assert lease.work_bounds is not None
+    if (run_seconds := held.get_run_seconds(now)) < held.training_end_seconds:
+        if held.uplink_mbps:
+            reserve = compute_upload_reserve(job.get_upload_megabits(lease.box), held.uplink_mbps)
+            min_seconds = estimate_fixed_seconds(box, job, lease.work_bounds.min_fraction)
+            seconds = min(seconds, max(run_seconds + lease.deadline - now - reserve, min_seconds))
+        held.training_end_seconds = max(seconds, run_seconds + 1e-3)
+    return held.training_end_seconds
 
 
 def estimate_evaluation_seconds(box: BoxState, job: JobState) -> float:
@@ -65,6 +86,8 @@ def record_release(
             train_seconds = run_seconds * (1 - megabits / allowed)
             train_seconds -= estimate_fixed_seconds(box, job, 0.0)
     train_seconds /= release.work_fraction or lease.work_fraction
+    if is_complete and lease.is_work_changed and release.work_fraction is None:
+        train_seconds = 0.0  # The work that took this time is unknown.
     is_lower_bound = not (is_complete or upload_seconds)
     if train_seconds >= policy.MIN_MEASURED_SECONDS and (
         not is_lower_bound or train_seconds > estimate_train_seconds(box, job)

@@ -39,6 +39,12 @@ class HeldLease(Struct, gc=False):
     # Each earlier slice, after the run_seconds at which it ended.
     earlier_slices: tuple[tuple[float, float], ...] = ()
     restart_seconds: float = 0.0  # The run time at which its upload had to start again.
+    training_end_seconds: float = math.inf  # Of an elastic lease. See estimate_training_end.
+
+    @property
+    def is_adjustable(self) -> bool:
+        """Whether its training is expected to end on request, and in time for the upload."""
+        return self.lease.work_bounds is not None and self.job.elasticity.is_adjustable
 
     def get_run_seconds(self, now: float) -> float:
         return self.run_seconds + now - self.change_time if self.uplink_mbps else self.run_seconds

@@ -13,6 +13,7 @@ from lomara.scheduling.work import Work
 
 # Bounds the time of a decision.
 _MAX_UPCOMING_COUNT = 4
+_MAX_ELASTIC_COUNT = 12  # Further ones, whose versions are due within MAX_ELASTIC_WAIT_SECONDS.
 
 
 def list_upcoming_jobs(jobs: Sequence[JobState], now: float) -> list[JobState]:
@@ -21,9 +22,15 @@ def list_upcoming_jobs(jobs: Sequence[JobState], now: float) -> list[JobState]:
     An overdue version is taken to need as long again.
     """
     jobs = [job for job in jobs if _is_upcoming(job, now)]
-    return sorted(jobs, key=lambda job: -_compute_lag(job, abs(job.version_time - now)))[
-        :_MAX_UPCOMING_COUNT
-    ]
+    jobs.sort(key=lambda job: -_compute_lag(job, abs(job.version_time - now)))
+    others = jobs[_MAX_UPCOMING_COUNT:]
+    imminent = [job for job in others if _is_imminent(job, abs(job.version_time - now))]
+    return jobs[:_MAX_UPCOMING_COUNT] + imminent[:_MAX_ELASTIC_COUNT]
+
+
+def _is_imminent(job: JobState, wait_seconds: float) -> bool:
+    """Elastic jobs free their slots together, and a short wait costs less than a suspension."""
+    return job.fills_rounds and wait_seconds < policy.MAX_ELASTIC_WAIT_SECONDS
 
 
 def _is_upcoming(job: JobState, now: float) -> bool:
@@ -43,6 +50,9 @@ def _compute_lag(job: JobState, wait_seconds: float) -> float:
     horizon = policy.HORIZON_SECONDS
     max_cost = policy.MAX_WAIT_COST_SECONDS + job.is_synchronous * horizon
     cost = min(horizon * wait_seconds / (job.lease_seconds / 2 + 1e-9), max_cost)
+    if job.fills_rounds:
+        lag = job.elastic_lag + policy.ELASTIC_HORIZON_SECONDS * deficit
+        return min(policy.ELASTIC_LAG_FACTOR * lag - cost, WINDOW_SECONDS)
     if job.is_contended:
         lag = job.contended_lag + policy.CONTENDED_HORIZON_SECONDS * deficit - cost
         return min(lag, WINDOW_SECONDS)
@@ -75,7 +85,9 @@ def keep_slot_idle(
     blockers = [work for work in long_works if work not in running]
     if lease not in running or not blockers:
         return packing
-    if can_wait(box, empty, running, blockers, policy.ESTIMATE_TOLERANCE, now + wait_seconds):
+    margin, time = policy.ESTIMATE_TOLERANCE, now + wait_seconds
+    is_imminent = _is_imminent(job, wait_seconds)
+    if not is_imminent and can_wait(box, empty, running, blockers, margin, time):
         return packing
     job.waiting_boxes.add(name)
     return empty.fill(work for work in works if work not in blockers)

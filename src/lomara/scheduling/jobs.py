@@ -13,6 +13,7 @@ from lomara.protocol.box import Capacity, Release
 from lomara.protocol.patches import estimate_download_bytes
 from lomara.scheduling import policy
 from lomara.scheduling.downloads import DownloadEstimates
+from lomara.scheduling.elasticity import Elasticity
 from lomara.scheduling.ledger import WINDOW_SECONDS, Ledger
 from lomara.scheduling.requirements import MEGABITS_PER_BYTE, Requirements
 from lomara.scheduling.supply import Supply
@@ -80,6 +81,7 @@ class JobState:
 
         # Estimates.
         self.training_time = TrainingTime(spec.train_seconds)
+        self.elasticity = Elasticity(spec)
         self.lease_seconds = 0.0  # The mean that recent grants were planned to take.
         self.squared_seconds = 0.0  # The mean of their squares.
         self.duration_factor = 1.0  # The time that its leases took, over the planned time.
@@ -112,6 +114,8 @@ class JobState:
         self.fills_fleet = self.is_contended = False  # See update_contention.
         self.contended_lag = 0.0  # The greatest shortfall so far of the windows that end soon.
         self.lag_error = 0.0  # A synchronous job's real shortfall in the round, less its lag's.
+        self.elastic_lag = 0.0  # The part of project_elastic_lag that its present slots leave out.
+        self.ending_slot_count = 0  # Of its uploads, after which no lease can enter the round.
         self.target_slot_count = self.priority = 0.0
         self.starvation_time = math.inf  # When it will have been under its floor for too long.
 
@@ -164,6 +168,8 @@ class JobState:
         self.downloads.update_chain(state, job)
         self._member_minimums = {x: state.tasks[x].spec.min_updates for x in job.tasks}
         self.end_time = get_end_time(job)
+        if self.fills_rounds:  # Its delay only waits for the last uploads, and is not for leases.
+            self.end_time = self.open_time + spec.round_seconds
         self.oldest_base_version = get_open_version(state, job) - 1 - spec.max_staleness
         self.round_seconds = max(spec.round_seconds, self.end_time - self.open_time)
         if now > self.open_time + spec.round_seconds:  # A gateway may hold one for min_sum_size.
@@ -215,6 +221,11 @@ class JobState:
     def is_periodic(self) -> bool:
         """Whether it is pending and synchronous, and has no target_updates to seal a round."""
         return self.is_synchronous and self.is_pending and not self.job.spec.target_updates
+
+    @property
+    def fills_rounds(self) -> bool:
+        """Whether it is periodic, and can keep its slots until each seal by training longer."""
+        return self.elasticity.is_adjustable and self.is_periodic
 
     @property
     def is_owed_max_leases(self) -> bool:

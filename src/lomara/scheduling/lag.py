@@ -95,6 +95,8 @@ def update_lag(job: JobState, elapsed: float, now: float) -> None:
         # Later submissions shrink its entitlement, in which an early shortfall is then far longer.
         received, owed = ledger.get_window_totals(now)
         lag = max(lag, (policy.TARGET_SHARE * owed - received) / unit - policy.LAG_SCALE_SECONDS)
+    if elapsed and job.elasticity.is_adjustable:
+        job.elastic_lag = _compute_elastic_lag(job, now)
     if elapsed:
         job.lag_factor = _compute_lag_factor(job, now)
         if job.is_contended:
@@ -193,8 +195,32 @@ def _project_lag(job: JobState) -> float:
     return lag + (deficit * horizon - job.supply.slots_per_lease * seconds / 2) / unit
 
 
+def _compute_elastic_lag(job: JobState, now: float) -> float:
+    shortfall = job.ledger.get_max_shortfall(now, policy.ELASTIC_TARGET_SHARE, WINDOW_SECONDS)
+    lag = min(max(shortfall / job.unit_slot_count, 0.0), policy.MAX_ELASTIC_LAG_SECONDS)
+    if job.is_synchronous:
+        lag += policy.UPLOAD_LOSS_FRACTION * max(job.supply.lease_seconds - job.train_seconds, 0.0)
+    return lag
+
+
+def project_elastic_lag(job: JobState, lost_slot_count: float, now: float) -> float:
+    """Return an elastic job's projected lag if it had lost_slot_count fewer slots.
+
+    Its leases can last until the seal, so a synchronous job is judged by its real slots too.
+    """
+    horizon, unit = policy.ELASTIC_HORIZON_SECONDS, job.unit_slot_count
+    if job.is_synchronous:  # A slot that it loses late in its round stays lost until the seal.
+        horizon = max(horizon, min(job.end_time - now, job.lease_seconds))
+    slot_count = job.ledger.slot_count - job.ending_slot_count - lost_slot_count
+    deficit = policy.ELASTIC_TARGET_SHARE - slot_count / unit
+    return policy.ELASTIC_LAG_FACTOR * (job.elastic_lag + horizon * deficit)
+
+
 def update_priority(job: JobState, now: float) -> None:
-    lag = project_contended_lag(job, now) if job.is_contended else _project_lag(job)
+    if job.fills_rounds:
+        lag = project_elastic_lag(job, -job.supply.slots_per_lease / 2, now)
+    else:
+        lag = project_contended_lag(job, now) if job.is_contended else _project_lag(job)
     lag *= job.lag_factor
     if job.is_owed_max_leases and not job.is_synchronous:  # It can never repay a shortfall.
         lag += policy.MAX_LEASES_LAG_SECONDS

@@ -25,6 +25,7 @@ def list_last_start_jobs(jobs: Sequence[JobState], now: float) -> list[JobState]
         job
         for job in jobs
         if job.is_periodic
+        and not job.fills_rounds
         and job.can_publish
         and (job.is_contended or not job.fills_fleet)
         and not job.is_owed_max_leases  # A last start would only give it the slowest boxes.

@@ -13,6 +13,7 @@ from lomara.protocol.box import Release
 from lomara.protocol.values import SLOW_IMPORT_ERROR, parse_lease_id
 from lomara.scheduling import estimates, policy
 from lomara.scheduling.dispatch import Dispatcher
+from lomara.scheduling.elastic import WorkPlanner
 from lomara.scheduling.evaluations import record_run_time
 from lomara.scheduling.fleet import BoxState, Fleet, HeldLease
 from lomara.scheduling.jobs import JobState
@@ -43,6 +44,7 @@ class SchedulingObserver(StateObserver):
         self.planner = Planner(state, self.fleet, report_error)
         self._queue = BoxQueue(self.fleet, state.time)
         self.successors = SuccessorPlanner(state)
+        self._work_planner = WorkPlanner()
         self._removed_job: JobState | None = None  # The last one, which a split may replace.
         self._are_jobs_changed = True
         self._are_jobs_added = False  # Unlike other changes, this leaves the last plan valid.
@@ -82,6 +84,13 @@ class SchedulingObserver(StateObserver):
             held.run_seconds += time - held.change_time
             held.earlier_slices += ((held.run_seconds, held.uplink_mbps),)
         held.uplink_mbps, held.change_time = uplink_mbps, time
+        if held.lease.work_bounds:
+            estimates.estimate_training_end(self.fleet.boxes[held.lease.box], held, time)
+
+    def on_work_changed(self, lease: Lease) -> None:
+        box = self.fleet.boxes[lease.box]
+        if held := box.leases.get(lease.id):
+            estimates.estimate_training_end(box, held, self.state.time)
 
     def on_box_changed(self, box: Box) -> None:
         state = self.fleet.boxes.get(box.name)
@@ -124,6 +133,7 @@ class SchedulingObserver(StateObserver):
         if lease.train:
             seconds = estimates.estimate_fixed_seconds(box, job, lease.work_fraction)
             job.record_upload_size(lease)
+            job.elasticity.record_start(lease)
             seconds += job.get_upload_megabits(lease.box) / min(lease.uplink_mbps, box.uplink_limit)
             estimates.record_grant(job, seconds)
         else:
@@ -145,6 +155,8 @@ class SchedulingObserver(StateObserver):
         else:
             self._set_slice(held, lease.uplink_mbps, now)
             self.successors.add_lease(box, held)
+        if lease.work_bounds:
+            self._work_planner.add_lease(box, held, now)
         if box.box.free_slot_count == 0:
             self._queue.changed.pop(box, None)  # A follower decides no box.
         for job, _ in charges:
@@ -180,6 +192,10 @@ class SchedulingObserver(StateObserver):
             return
         if release is not None and lease.train and reason in ("uploaded", "expired"):
             estimates.record_release(box, held, release, time, len(self.fleet.boxes))
+        if lease.work_bounds:
+            self._work_planner.remove_lease(held)
+            if release is not None and reason == "uploaded":
+                held.job.elasticity.record_upload(lease, release)
         if release is not None:
             held.job.downloads.record_release(lease, release)
             held.job.record_upload_size(lease, release)

@@ -114,6 +114,39 @@ YOUNG_FRACTION = 0.1
 # Slices are not changed to shorten a lease by less than this fraction.
 SLICE_TOLERANCE = 0.03
 
+# An elastic job's lag is its worst open window's shortfall from this share,
+ELASTIC_TARGET_SHARE = 0.98
+MAX_ELASTIC_LAG_SECONDS = 72.0
+# plus its deficit of slots for this long, or for the rest of a synchronous lease,
+ELASTIC_HORIZON_SECONDS = 100.0
+# plus this fraction of a synchronous lease's transfers, since uploads end unevenly before a seal.
+UPLOAD_LOSS_FRACTION = 0.15
+# That sum counts this much beside the projected lags of other jobs, whose horizon is shorter.
+ELASTIC_LAG_FACTOR = 0.7
+# No lease trains beyond its nominal work while its job's projected lag is under this.
+MIN_EXTENSION_LAG_SECONDS = -28.0
+# If another job could use its slot, that lag must exceed this, and the other's less a margin.
+EXTENSION_LAG_SECONDS = 6.0
+RIVAL_MARGIN_SECONDS = 2.0
+# If no other lease could replace it, only this margin applies.
+IRREPLACEABLE_MARGIN_SECONDS = 10.0
+# The time that a job needs to replace a lease.
+REPLACEMENT_SECONDS = 15.0
+# A synchronous job can use this fraction of its unused boxes. The others are slow or busy.
+USABLE_BOX_FRACTION = 0.7
+# A lease that trains past its job's next version leaves time for this many further uploads.
+STALE_UPLOAD_MARGIN = 0.5
+# A box keeps a slot for an elastic synchronous job whose version is due within this time.
+MAX_ELASTIC_WAIT_SECONDS = 10.0
+# Its uploads end together, so its seal waits for them for this long, or half a round, at most.
+MAX_SEAL_WAIT_SECONDS = 10.0
+# A lease is first reviewed after this work, and then after each REVIEW_FRACTION, within bounds.
+FIRST_REVIEW_FRACTION = 0.6
+REVIEW_FRACTION = 0.15
+MIN_REVIEW_SECONDS, MAX_REVIEW_SECONDS = 0.1, 3.0
+# A lease's work_fraction is not changed by less than this.
+WORK_TOLERANCE = 0.03
+
 # Only a lease of at most this duration gets a queued successor. A longer one would gain under 1%.
 MAX_PREDECESSOR_SECONDS = 10.0
 # The successor is decided this long before the lease should end, which hides a short failover.

@@ -3,7 +3,7 @@
 import math
 from collections import Counter
 from collections.abc import Callable, Iterator
-from itertools import islice
+from itertools import chain, islice
 
 import msgspec
 
@@ -151,9 +151,10 @@ class Scheduler(SchedulingObserver):
             if idle_visit_count > MAX_IDLE_VISIT_COUNT or (should_stop() and idle_visit_count > 1):
                 return
         # These come last, so they take no time from a leader that has free slots to fill.
-        for grant in self.successors.iterate_grants(self._dispatcher, now):
-            if grant:
-                yield grant
+        changes = self._work_planner.iterate_changes(jobs, now)
+        for decision in chain(changes, self.successors.iterate_grants(self._dispatcher, now)):
+            if decision:
+                yield decision
             elif (idle_visit_count := idle_visit_count + 1) > MAX_IDLE_VISIT_COUNT:
                 return
         self.has_pending_work = planner.has_pending_step

@@ -7,12 +7,14 @@ from msgspec import Struct
 from lomara.core.evaluations.state import VersionKey
 from lomara.core.leases.lifecycle import get_base_version
 from lomara.core.rounds.sealing import MAX_ROUND_FACTOR
+from lomara.protocol.box import ELASTIC_FEATURE
 from lomara.protocol.resources import Resources
 from lomara.scheduling import policy
 from lomara.scheduling.estimates import (
     count_megabits,
     estimate_evaluation_seconds,
     estimate_fixed_seconds,
+    estimate_training_end,
 )
 from lomara.scheduling.fleet import BoxState, HeldLease
 from lomara.scheduling.jobs import JobState
@@ -82,7 +84,7 @@ def create_offer(box: BoxState, job: JobState, now: float) -> Work | None:
         deadline += min(job.overtime_seconds, job.max_delay_seconds)
         least = compute_least_uplink(fixed_seconds, megabits, deadline - now)
     if least > largest:
-        fraction = _fit_work(box, job, largest, deadline - now)
+        fraction = fit_work(box, job, largest, deadline - now)
         if fraction < spec.min_work_fraction:
             if not (job.is_round_late(now) and is_eligible(box, job)):
                 return None
@@ -91,6 +93,10 @@ def create_offer(box: BoxState, job: JobState, now: float) -> Work | None:
             deadline = now + max(job.requirements.time_limit, policy.SAFE_MARGIN * seconds)
         fixed_seconds = estimate_fixed_seconds(box, job, fraction)
         least = min(largest, compute_least_uplink(fixed_seconds, megabits, deadline - now))
+    if job.elasticity.is_adjustable and ELASTIC_FEATURE in capacity.features:
+        min_fraction = spec.min_work_fraction * policy.ESTIMATE_TOLERANCE
+        seconds = estimate_fixed_seconds(box, job, min_fraction)
+        least = min(least, compute_least_uplink(seconds, megabits, deadline - now))
     if (abort_time := job.compute_abort_time()) < deadline:
         needed = compute_least_uplink(fixed_seconds, megabits, abort_time - now)
         full_seconds = abort_time - job.job.open_round.open_time
@@ -141,14 +147,19 @@ def create_remainder(box: BoxState, held: HeldLease, now: float) -> Work:
     """Boxes report no progress, so it follows from the estimates and the slices so far."""
     job, lease, capacity = held.job, held.lease, box.capacity
     if lease.train:
-        total_seconds = estimate_fixed_seconds(box, job, lease.work_fraction)
+        total_seconds = estimate_training_end(box, held, now)
     else:
         total_seconds = estimate_evaluation_seconds(box, job)
     run_seconds, megabits = (
         held.get_run_seconds(now),
         job.get_upload_megabits(lease.box) * lease.train,
     )
-    fixed_seconds = total_seconds - run_seconds
+    fixed_seconds, optional_seconds = total_seconds - run_seconds, 0.0
+    if fixed_seconds > 0 and held.is_adjustable:  # A review can withdraw any work beyond nominal.
+        total_seconds = min(total_seconds, estimate_fixed_seconds(box, job, 1.0))
+        fixed_seconds = max(total_seconds - run_seconds, 0.0)
+        min_seconds = estimate_fixed_seconds(box, job, job.job.spec.min_work_fraction)
+        optional_seconds = min(max(total_seconds - min_seconds, 0.0), fixed_seconds)
     if fixed_seconds < 0:  # A lease that is overdue is taken to need as long again.
         start = max(total_seconds, held.restart_seconds)
         sent = count_megabits(held, start, run_seconds, box.uplink_limit)
@@ -169,13 +180,13 @@ def create_remainder(box: BoxState, held: HeldLease, now: float) -> Work:
             deadline = abort_time
     if capacity.max_suspended_leases and lease.train and not job.declared_uplink:
         part = compute_part(box, job, total_seconds)
-        needed = compute_least_uplink(fixed_seconds, megabits, deadline - now)
+        needed = compute_least_uplink(fixed_seconds - optional_seconds, megabits, deadline - now)
         if needed <= capacity.uplink_mbps and needed <= box.uplink_limit:
             least = needed  # Otherwise it keeps its slice, since the estimate may be wrong.
     return Work(job, held, lease.slot_count, fixed_seconds, megabits, deadline, least, part)
 
 
-def _fit_work(box: BoxState, job: JobState, uplink_mbps: float, seconds: float) -> float:
+def fit_work(box: BoxState, job: JobState, uplink_mbps: float, seconds: float) -> float:
     """Return the fraction of the local work that ends within `seconds`."""
     margin = policy.TIME_MARGIN if is_measured(box, job) else policy.UNMEASURED_MARGIN
     seconds = seconds / policy.TIME_MARGIN - estimate_fixed_seconds(box, job, 0.0)

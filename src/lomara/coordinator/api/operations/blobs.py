@@ -25,7 +25,7 @@ from lomara.core.tasks.spec_limits import check_submission_limits
 from lomara.leadership.encoding_advice import advise_encoding
 from lomara.leadership.feasibility import Obstacle, check_feasibility, find_merged_obstacle
 from lomara.leadership.round_orders import MANIFEST_FORMAT_VERSION
-from lomara.leadership.share_estimation import forecast_outlook
+from lomara.leadership.share_estimation import advise_work_bounds, forecast_outlook
 from lomara.protocol import api
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.identifiers import create_task_id
@@ -182,6 +182,7 @@ def review_new_task(
         outlook = forecast_outlook(scheduler, spec, *sizes, cluster)
     if outlook and obstacle:
         outlook = api.Outlook(0.0, 0.0, 0.0, obstacle.setting, [])
+    warnings += advise_work_bounds(spec, outlook)
     return warnings, hide_other_tenants(call, outlook)
 
 
