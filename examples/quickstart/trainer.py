@@ -20,7 +20,7 @@ def predict(model: Model, inputs: np.ndarray) -> np.ndarray:
 
 def train(model: Model, context: TaskContext) -> TrainResult:
     inputs, labels = load_samples(context.data_options["partition-id"], split=0)
-    for _ in range(round(20 * context.work_fraction)):
+    for _ in context.iterate_steps(20):
         errors = predict(model, inputs) - labels
         model["weight"] -= context.config["learning_rate"] * inputs.T @ errors / len(labels)
         model["bias"] -= context.config["learning_rate"] * errors.mean()
