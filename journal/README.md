@@ -82,6 +82,7 @@ A file describes the commit that it names, and [the docs](../docs/architecture.m
 
 ## Hospitals
 
+- [Rotating the authorities](key-rotation.md)
 - [Memory and GPUs as resources](memory-and-gpus.md)
 - [The box agent and the simulated fleet](box-agent.md)
 - [Bundles, a site's controls, and failures on a box](bundles.md)

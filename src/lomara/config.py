@@ -19,6 +19,7 @@ from typing import Annotated, Literal
 from msgspec import UNSET, Meta, Struct, UnsetType
 
 from lomara.protocol.addresses import LOOPBACK_HOST, format_address, get_local_host, is_loopback
+from lomara.protocol.api import Authorities
 from lomara.protocol.cells import MAX_CELL_COUNT, ROOT_CELL
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.validation import convert_table
@@ -28,6 +29,7 @@ from lomara.runtime.toml import load_toml
 from lomara.security.certificates import list_certificate_hosts, load_certificate
 from lomara.security.credentials import Credentials
 from lomara.security.identity import Identity
+from lomara.security.trust import describe_authorities
 
 DEFAULT_BASE_PORT = 7400
 CLUSTER_FILE_NAME = "cluster.toml"
@@ -41,6 +43,7 @@ DATA_DIRECTORY_NAME = "data"
 # Of the subdirectory that each cell but the root has in the data and spool directories.
 CELL_DIRECTORY_PREFIX = "cell-"
 TICKET_SECRET_FILE_NAME = "ticket.secret"
+ALTERNATE_SECRET_FILE_NAME = "alternate-ticket.secret"  # Absent or empty outside a rotation.
 # In the data directory of a new cluster's coordinators: the only permission to bootstrap etcd.
 BOOTSTRAP_FILE_NAME = "bootstrap"
 # Every generated node.toml of format 1 has this spool_budget_mb, which no operator chose.
@@ -336,6 +339,12 @@ class NodeConfig:
     spec: NodeSpec
     ticket_secret: bytes = field(repr=False)
     cell: int = ROOT_CELL
+    alternate_ticket_secret: bytes = field(default=b"", repr=False)
+
+    @cached_property
+    def authorities(self) -> Authorities | None:
+        """What a coordinator tells its clients."""
+        return describe_authorities(self.credentials)
 
     @property
     def cluster(self) -> ClusterConfig:
@@ -454,7 +463,11 @@ def load_node_config(directory: Path, cell: int = ROOT_CELL) -> NodeConfig:
     secret_path = directory / TICKET_SECRET_FILE_NAME
     try:
         ticket_secret = secret_path.read_bytes()
+        secret_path = directory / ALTERNATE_SECRET_FILE_NAME
+        alternate_secret = secret_path.read_bytes() if secret_path.exists() else b""
     except OSError as error:
         raise LomaraError("invalid", f"{secret_path}: {error.strerror}") from error
     spec = cluster.get_node(settings.name)
-    return NodeConfig(directory, settings, cluster_file, spec, ticket_secret, cell)
+    return NodeConfig(
+        directory, settings, cluster_file, spec, ticket_secret, cell, alternate_secret
+    )

@@ -12,7 +12,7 @@ from lomara.coordinator.api.routes import SERVED_ROUTES
 from lomara.core.cluster.access_record import AccessRecord, copy_access_rules
 from lomara.protocol import api, routes
 from lomara.protocol.bundles import compute_bundle_digest, pack_bundle
-from lomara.protocol.enrolment import decode_site_token
+from lomara.protocol.enrolment import decode_site_token, decode_user_token
 from lomara.security.certificates import create_private_key, create_signing_request
 from lomara.security.identity import Identity
 
@@ -75,6 +75,9 @@ PERMITTED_CALLERS = {
     "set_tenant_weight": "operator",
     "drain_node": "operator",
     "create_user": "operator",
+    "enrol_user": EVERYONE,
+    "create_user_token": "operator",
+    "list_outdated_certificates": "operator",
     "list_revocations": "operator",
     "get_audit_log": "operator",
     "create_site_token": "operator site_admin",
@@ -132,7 +135,12 @@ async def prepare_requests(cluster):
     enrolment = {"secret": decode_site_token(token).secret, "box": "north-2", **signing}
     await cluster.call(routes.ENROL_BOX, enrolment, None)
     blob = cluster.state.blobs[cluster.state.tasks["xray"].versions[0].model_id]
+    invitation = {"name": "invited", "role": "monitor"}
+    user_token = (await cluster.call(routes.CREATE_USER_TOKEN, invitation)).json["token"]
     bodies = {
+        "enrol_user": {"secret": decode_user_token(user_token).secret, **signing},
+        "create_user_token": {"name": "other", "role": "monitor"},
+        "list_outdated_certificates": {"serial_prefix": "1"},
         "enrol_box": enrolment,
         "renew_certificate": signing,
         "create_user": {"name": "new", "role": "operator", **signing},

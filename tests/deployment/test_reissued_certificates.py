@@ -39,7 +39,7 @@ def test_reissued_certificate_has_the_lifetime_of_an_enrolled_one(tmp_path: Path
 async def test_running_agent_loads_a_reissued_certificate(tmp_path: Path, monkeypatch, caplog):
     monkeypatch.setattr(site_identity, "_RENEWAL_CHECK_SECONDS", 0.01)
     directory, credentials = create_credentials(tmp_path, "box")
-    connector, on_renewal = mock.Mock(ssl_context=None), mock.Mock()
+    connector, on_renewal = mock.Mock(authorities=None, ssl_context=None), mock.Mock()
     content = credentials.certificate_path.read_bytes()
     task = asyncio.create_task(
         site_identity.maintain_certificate(credentials, connector, mock.Mock(), on_renewal)
@@ -69,7 +69,12 @@ async def test_running_agent_loads_a_reissued_certificate(tmp_path: Path, monkey
 async def test_renewal_is_repeated_after_a_failed_egress_entry(tmp_path: Path, monkeypatch):
     monkeypatch.setattr(site_identity, "_RENEWAL_CHECK_SECONDS", 0.01)
     _, credentials = create_credentials(tmp_path, "box", lifetime=timedelta(days=1))
-    connector, egress_log = mock.Mock(), mock.Mock()
+    connector, egress_log = (
+        mock.Mock(
+            authorities=None,
+        ),
+        mock.Mock(),
+    )
     egress_log.record.side_effect = LomaraError("unavailable", "the disk is full")
     task = asyncio.create_task(
         site_identity.maintain_certificate(credentials, connector, egress_log, mock.Mock())

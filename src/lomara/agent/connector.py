@@ -17,7 +17,7 @@ import msgspec
 from lomara.agent.control import ControlConnection, HeartbeatTimers
 from lomara.agent.gateways import KnownGateways
 from lomara.agent.pacing import Link, Pacer
-from lomara.protocol.api import ErrorResponse
+from lomara.protocol.api import Authorities, Endpoints, ErrorResponse
 from lomara.protocol.box import CONTROL_PATH
 from lomara.protocol.cells import ROOT_CELL
 from lomara.protocol.clock import ClusterClock
@@ -108,6 +108,7 @@ class Connector:
         self._ssl_context = ssl_context
         self.gateways = KnownGateways()
         self.gateway_authority = ""  # PEM. It comes with the first list of gateways.
+        self.authorities: Authorities | None = None  # The last that a coordinator has described.
         self.control_addresses: list[str] = []
         # Only a simulated fleet has boxes in several cells.
         self.site_cells: dict[str, int] = {}
@@ -173,6 +174,8 @@ class Connector:
                 received_bytes = await request_upgrade(
                     stream, split_gateway_address(address)[1], CONTROL_PATH, headers
                 )
+                if ssl_context not in (None, self.ssl_context):
+                    raise ConnectionError("the certificate was renewed during the handshake")
             except BaseException:
                 stream.abort()
                 raise
@@ -199,9 +202,13 @@ class Connector:
             self.cell_addresses |= endpoints.cell_addresses
             for site, gateways in endpoints.gateways.items():
                 self.gateways.update(site, gateways)
-            if endpoints.gateway_authority and not self.gateway_authority:
-                self.gateway_authority = endpoints.gateway_authority
-                self.ssl_context = self._ssl_context
+            self.record_authorities(endpoints)
+
+    def record_authorities(self, endpoints: Endpoints) -> None:
+        self.authorities = endpoints.authorities or self.authorities
+        if endpoints.gateway_authority not in ("", self.gateway_authority):
+            self.gateway_authority = endpoints.gateway_authority
+            self.ssl_context = self._ssl_context
 
     async def send_request(
         self, route: Route[_Response], body: msgspec.Struct | None = None, **parameters: str

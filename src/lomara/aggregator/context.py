@@ -110,7 +110,7 @@ class WorkerContext(IngestContext):
         self.config = config
         self.overdue_sum_sizes: set[int] = set()  # As in WorkerHealth.
         self.directory.copy_count = config.cluster.copy_count
-        self.signer = TicketSigner(config.ticket_secret)
+        self.signer = TicketSigner(config.ticket_secret, config.alternate_ticket_secret)
         self.blobs = NodeBlobs(
             config,
             self.buffers,

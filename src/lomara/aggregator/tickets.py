@@ -177,8 +177,10 @@ class TicketSigner:
     A ticket that a gateway can serve ends with a second signature, under a key of that site.
     """
 
-    def __init__(self, secret: bytes) -> None:
+    def __init__(self, secret: bytes, alternate_secret: bytes = b"") -> None:
+        """During a rotation, other nodes may sign with alternate_secret."""
         self._secret = secret
+        self._alternate = TicketSigner(alternate_secret) if alternate_secret else None
 
     def derive_site_key(self, site: str) -> bytes:
         return _derive_site_key(self._secret, site)
@@ -195,6 +197,8 @@ class TicketSigner:
         signed = _decode_base64(text.partition(_SEPARATOR)[0])
         expected = _compute_signature(self._secret, _TICKET_DOMAIN, signed[_SIGNATURE_BYTES:])
         if not hmac.compare_digest(signed[:_SIGNATURE_BYTES], expected):
+            if self._alternate:
+                return self._alternate.decode_ticket(text)
             raise LomaraError("forbidden", "the ticket was not issued by this cluster")
         return _decode_payload(signed, text)
 
@@ -206,14 +210,18 @@ class TicketSigner:
         return _compute_signature(self._secret, _SUM_DOMAIN, payload)
 
     def is_sum_signed(self, report: SumStored) -> bool:
-        return hmac.compare_digest(report.signature, self.sign_sum(report))
+        if hmac.compare_digest(report.signature, self.sign_sum(report)):
+            return True
+        return self._alternate is not None and self._alternate.is_sum_signed(report)
 
 
-def decode_site_ticket(site_key: bytes, text: str) -> Ticket:
+def decode_site_ticket(site_key: bytes, text: str, alternate_key: bytes = b"") -> Ticket:
     """Decode a ticket on a gateway. The site's signature also covers that of the cluster."""
     signed_text, _, signature = text.partition(_SEPARATOR)
     if not signature:
         raise LomaraError("unavailable", "the ticket was issued before the site had a gateway")
     if not hmac.compare_digest(signature.encode(), _sign_for_site(site_key, signed_text).encode()):
+        if alternate_key:
+            return decode_site_ticket(alternate_key, text)
         raise LomaraError("forbidden", "the ticket was not issued for this gateway's site")
     return _decode_payload(_decode_base64(signed_text), text)

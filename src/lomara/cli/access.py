@@ -6,9 +6,10 @@ from typing import Annotated
 
 import typer
 
-from lomara.cli.options import JsonOption, ProfileOption
+from lomara.cli.options import JsonOption, ProfileOption, TokenFileOption, select_token
 from lomara.cli.output import create_client, format_wall_time, print_json, print_result, print_table
-from lomara.protocol.api import MAX_PAGE_SIZE, RevocationKind, UserRole
+from lomara.protocol.api import MAX_PAGE_SIZE, IssuedCertificate, RevocationKind, UserRole
+from lomara.protocol.enrolment import decode_user_token
 from lomara.protocol.errors import LomaraError
 
 token_app = typer.Typer(no_args_is_help=True, help="Manage the tokens with which boxes enrol.")
@@ -51,7 +52,51 @@ def create_user(
     profile: ProfileOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Write a profile directory for a user. It contains a private key."""
+    """Write a profile directory for a user. It contains a private key, unlike an invitation."""
+    scope, directory = _select_scope(role, tenant, site), output or Path(name)
+    issued = create_client(profile).admin.create_user(name, role, directory, scope)
+    _print_profile(directory, issued, as_json)
+
+
+@user_app.command("invite")
+def invite_user(
+    name: str,
+    role: Annotated[UserRole, typer.Option()] = "member",
+    tenant: Annotated[str | None, typer.Option(help="The tenant of a member.")] = None,
+    site: Annotated[str | None, typer.Option(help="The site of a site_admin.")] = None,
+    hours: Annotated[float, typer.Option(help="How long the token is valid.")] = 24,
+    profile: ProfileOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Print a token with which the user runs `lomara user enrol` once."""
+    scope = _select_scope(role, tenant, site)
+    response = create_client(profile).admin.create_user_token(name, role, scope, hours * 3600)
+    print_result(as_json, response, response.token)
+    if not as_json:
+        print(f"Valid until {format_wall_time(response.expiry_wall_time)}.", file=sys.stderr)
+
+
+@user_app.command("enrol")
+def enrol_user(
+    token: Annotated[
+        str | None, typer.Option(envvar="LOMARA_TOKEN", help="From `lomara user invite`.")
+    ] = None,
+    token_file: TokenFileOption = None,
+    output: Annotated[
+        Path | None, typer.Option("--output", "-o", help="The new profile. Default: ./NAME.")
+    ] = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Create your key and profile from an operator's token."""
+    from lomara.client import enrolment
+
+    if (text := select_token(token, token_file)) is None:
+        raise LomaraError("invalid", "expected a token in --token, --token-file or LOMARA_TOKEN")
+    directory = output or Path(decode_user_token(text).name)
+    _print_profile(directory, enrolment.enrol_user(text, directory), as_json)
+
+
+def _select_scope(role: UserRole, tenant: str | None, site: str | None) -> str | None:
     for option, value, scoped_role in (
         ("--tenant", tenant, "member"),
         ("--site", site, "site_admin"),
@@ -59,8 +104,10 @@ def create_user(
         if (role == scoped_role) != (value is not None):
             rule = "requires" if value is None else "does not take"
             raise LomaraError("invalid", f"--role {role} {rule} {option}")
-    directory = output or Path(name)
-    issued = create_client(profile).admin.create_user(name, role, directory, tenant or site)
+    return tenant or site
+
+
+def _print_profile(directory: Path, issued: IssuedCertificate, as_json: bool) -> None:
     result = {
         "profile": str(directory),
         "serial": issued.serial,

@@ -5,6 +5,7 @@ from typing import Annotated
 
 import typer
 
+from lomara.cli import rotation
 from lomara.cli.options import (
     DEFAULT_CLUSTER_DIRECTORY,
     CertificateNamesOption,
@@ -13,7 +14,9 @@ from lomara.cli.options import (
 )
 from lomara.cli.output import print_json, print_table, print_warning
 
-app = typer.Typer(no_args_is_help=True, help="List and reissue certificates, without a cluster.")
+app = typer.Typer(no_args_is_help=True, help="List, reissue and rotate certificates.")
+
+app.add_typer(rotation.app, name="rotate")
 
 
 def _print_certificates(paths: list[Path], as_json: bool) -> None:

@@ -13,6 +13,7 @@ from lomara.security.certificates import (
 )
 from lomara.security.credentials import Credentials
 from lomara.security.profile import Profile
+from lomara.security.trust import update_trust
 
 
 class Administration:
@@ -82,11 +83,25 @@ class Administration:
         Profile(credentials, self._profile.coordinators, self._profile.insecure).save()
         return issued
 
+    def create_user_token(
+        self, name: str, role: api.UserRole, scope: str | None = None, valid_seconds: float = 86400
+    ) -> api.UserTokenResponse:
+        """Return a token for `lomara user enrol`, which creates the key on the user's machine."""
+        request = api.UserTokenRequest(name, role, scope, valid_seconds)
+        return self._session.call(routes.CREATE_USER_TOKEN, request)
+
+    def list_outdated_certificates(self, serial_prefix: str) -> api.OutdatedCertificates:
+        return self._session.call(
+            routes.LIST_OUTDATED_CERTIFICATES, api.CertificateQuery(serial_prefix)
+        )
+
     def renew_certificate(self) -> api.IssuedCertificate:
         """Replace this profile's certificate. Clients that are created afterwards use it."""
         credentials = self._profile.credentials
         request = api.RenewRequest(create_signing_request(load_private_key(credentials.key_path)))
         issued = self._session.call(routes.RENEW_CERTIFICATE, request)
+        if issued.authorities:
+            update_trust(credentials, issued.authorities)
         credentials.save_certificate(issued.certificate)
         return issued
 

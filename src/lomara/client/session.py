@@ -43,11 +43,18 @@ class Session:
     """Sends each request to the last coordinator that answered. Threads may share a session."""
 
     def __init__(
-        self, credentials: Credentials, coordinators: Sequence[str], retry_seconds: float
+        self,
+        credentials: Credentials | ssl.SSLContext,
+        coordinators: Sequence[str],
+        retry_seconds: float,
     ) -> None:
         self._retry_seconds = retry_seconds
         self._addresses = tuple(coordinators)
-        context = credentials.create_client_context()
+        context = (
+            credentials
+            if isinstance(credentials, ssl.SSLContext)
+            else credentials.create_client_context()
+        )
         context.sslsocket_class = ExtendedTimeoutSocket
         self._context = context
         self._create_pools()

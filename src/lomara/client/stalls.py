@@ -1,12 +1,13 @@
 """A TLS socket whose timeouts a caller can extend, without losing the request in progress."""
 
-import ssl
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from contextvars import ContextVar
 from functools import partial
 from typing import Any, TypeVar
+
+from lomara.security.handshakes import IssuerNamingSslSocket
 
 _Result = TypeVar("_Result")
 # Called after each timeout with the seconds without progress. Returns whether to keep waiting.
@@ -24,7 +25,7 @@ def handle_stalls(handler: StallHandler | None) -> Iterator[None]:
         _stall_handler.reset(token)
 
 
-class ExtendedTimeoutSocket(ssl.SSLSocket):
+class ExtendedTimeoutSocket(IssuerNamingSslSocket):
     """OpenSSL allows repeating a call that timed out. The HTTP layers above it do not."""
 
     def recv(self, *args: Any, **kwargs: Any) -> bytes:

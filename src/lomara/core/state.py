@@ -584,9 +584,17 @@ class Refusal(Record):
     caller: str
 
 
-class EnrolmentToken(Struct):
-    site: str
+class InvitedUser(Struct):
+    role: str
+    name: str
+    scope: str
+    key_digest: str = ""  # Of the key that has used the token. No other can.
+
+
+class EnrolmentToken(Struct, omit_defaults=True):
+    site: str  # Empty in a user's token.
     expiry_wall_time: float  # Unix seconds.
+    user: InvitedUser | None = None
 
 
 class ClusterState(Struct):

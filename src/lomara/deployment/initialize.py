@@ -9,9 +9,11 @@ from pathlib import Path
 from typing import Any
 
 import msgspec
+from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric import ec
 
 from lomara.config import (
+    ALTERNATE_SECRET_FILE_NAME,
     BOOTSTRAP_FILE_NAME,
     CLUSTER_FILE_NAME,
     DEFAULT_BASE_PORT,
@@ -42,9 +44,11 @@ from lomara.security.certificates import (
     Authority,
     PrivateKey,
     create_private_key,
-    encode_certificate,
+    encode_certificates,
     load_certificate,
+    load_certificates,
     load_private_key,
+    save_private_key,
 )
 from lomara.security.credentials import Credentials
 from lomara.security.identity import (
@@ -85,6 +89,14 @@ class ClusterDirectory:
     @property
     def client_authority_path(self) -> Path:
         return self.authority_directory / "client-ca.crt"
+
+    @property
+    def succession_path(self) -> Path:
+        return self.authority_directory / "succession.crt"
+
+    def load_succession(self) -> list[x509.Certificate]:
+        """Return each later node CA's key as its predecessor has signed it, the newest first."""
+        return load_certificates(self.succession_path) if self.succession_path.exists() else []
 
     def get_node_directory(self, name: str) -> Path:
         return self.path / NODES_DIRECTORY_NAME / name
@@ -143,7 +155,7 @@ class ClusterDirectory:
         chain = [authority.issue_certificate(identity, public_key, lifetime, hosts, serial)]
         if identity.role == "node":
             # Without an explicit chain, OpenSSL builds and verifies one in every handshake.
-            chain.append(authority.certificate)
+            chain += self.load_succession() or [authority.certificate]
         if hosts:
             serials = [
                 *self.list_node_serials(identity.name),
@@ -152,7 +164,7 @@ class ClusterDirectory:
             write_file_atomically(
                 self._get_serials_path(identity.name), "\n".join(serials).encode()
             )
-        return "".join(map(encode_certificate, chain))
+        return encode_certificates(chain)
 
     def issue_credentials(
         self,
@@ -178,26 +190,34 @@ class ClusterDirectory:
         ):
             # A listener on 127.0.0.1 does not receive connections to 127.0.0.2.
             settings = msgspec.structs.replace(settings, listen_host=node.host)
-        credentials = Credentials(self.get_node_directory(name))
-        hosts = {node.host, node.peer_host or node.host, "localhost", LOOPBACK_HOST, "::1"}
-        hosts |= {settings.listen_host} - {"0.0.0.0", "::"}
-        hosts.update(settings.certificate_names or ())
-        key = _find_unrevoked_key(credentials, cluster)
-        identity = Identity("node", name, serial=credentials.load_identity().serial if key else "")
-        self.issue_credentials(credentials, identity, NODE_LIFETIME, hosts, key)
-        if node.is_coordinator:
-            Authority.load(self.client_authority_path).save(credentials.client_authority_path)
-        else:
-            content = self.client_authority_path.read_bytes()
-            write_file_atomically(credentials.client_authority_path, content)
-            # A removed coordinator of this name had the key.
-            credentials.client_authority_path.with_suffix(".key").unlink(missing_ok=True)
-        directory = credentials.directory
-        ticket_secret = (self.authority_directory / TICKET_SECRET_FILE_NAME).read_bytes()
-        write_file_atomically(directory / TICKET_SECRET_FILE_NAME, ticket_secret, mode=0o600)
+        directory = self.get_node_directory(name)
+        self.issue_node_credentials(
+            node, settings, _find_unrevoked_key(Credentials(directory), cluster)
+        )
         save_toml(directory / CLUSTER_FILE_NAME, cluster)
         save_toml(directory / NODE_FILE_NAME, msgspec.structs.replace(settings, name=name))
         return directory
+
+    def issue_node_credentials(
+        self, node: NodeSpec, settings: NodeSettings, key: PrivateKey | None
+    ) -> None:
+        """`key` is the node's present one, or None for a new one."""
+        name, credentials = node.name, Credentials(self.get_node_directory(node.name))
+        hosts = {node.host, node.peer_host or node.host, "localhost", LOOPBACK_HOST, "::1"}
+        hosts |= {settings.listen_host} - {"0.0.0.0", "::"}
+        hosts.update(settings.certificate_names or ())
+        identity = Identity("node", name, serial=credentials.load_identity().serial if key else "")
+        self.issue_credentials(credentials, identity, NODE_LIFETIME, hosts, key)
+        content = self.client_authority_path.read_bytes()
+        write_file_atomically(credentials.client_authority_path, content)
+        key_path = credentials.client_authority_path.with_suffix(".key")
+        if node.is_coordinator:
+            save_private_key(key_path, Authority.load(self.client_authority_path).key)
+        else:  # A removed coordinator of this name had the key.
+            key_path.unlink(missing_ok=True)
+        for file_name in (TICKET_SECRET_FILE_NAME, ALTERNATE_SECRET_FILE_NAME):
+            if (path := self.authority_directory / file_name).exists():
+                write_file_atomically(credentials.directory / file_name, path.read_bytes(), 0o600)
 
     def create_profile(self, directory: Path, identity: Identity) -> Profile:
         """Issue a client profile without a running cluster."""

@@ -32,6 +32,7 @@ from lomara.runtime.probes import Readiness, run_with_probes
 from lomara.runtime.process import run_process
 from lomara.runtime.services import Service
 from lomara.security.expiry import NODE_REMEDY, list_expiry_warnings
+from lomara.security.trust import describe_authorities
 from lomara.transport.listener import find_listen_error
 
 logger = logging.getLogger("lomara.deployment.node")
@@ -61,6 +62,8 @@ async def serve_node(
         if listen_error := find_listen_error(config.listen_host, config.listen_ports):
             raise LomaraError("conflict", listen_error)
         context = config.credentials.create_client_context()  # Names an expired certificate.
+        if config.spec.is_coordinator:
+            describe_authorities(config.credentials)  # Names a partial copy of a rotation's files.
         if readiness is not None:
             readiness.find_problem = partial(find_node_problem, config, context)
         writer = NodeListWriter(config)

@@ -4,7 +4,6 @@ from collections.abc import Sequence
 from pathlib import Path
 
 import msgspec
-from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric import ec
 
 from lomara.config import NODE_FILE_NAME, ClusterConfig, NodeSettings
@@ -19,8 +18,10 @@ from lomara.security.certificates import (
     NODE_LIFETIME,
     USER_LIFETIME,
     get_certificate_identity,
+    is_issued_by,
     list_certificate_hosts,
     load_certificate,
+    load_certificates,
 )
 from lomara.security.credentials import Credentials
 from lomara.security.identity import OPERATOR
@@ -95,13 +96,16 @@ def _sign_again(directory: ClusterDirectory, cluster: ClusterConfig, path: Path)
     """Keep the key, the identity and the hosts, so no private key has to travel."""
     certificate = load_certificate(path)
     identity, public_key = get_certificate_identity(certificate), certificate.public_key()
-    try:
-        # Otherwise a user could send a self-made certificate that names any role.
-        certificate.verify_directly_issued_by(directory.load_authority(identity).certificate)
-    except (InvalidSignature, TypeError, ValueError) as error:
+    issuers = [directory.load_authority(identity).certificate]
+    if identity.role != "node":  # A rotation must not keep a node's old key.
+        issuers = load_certificates(directory.client_authority_path)
+    # Otherwise a user could send a self-made certificate that names any role.
+    if not any(is_issued_by(certificate, issuer) for issuer in issuers):
         raise LomaraError(
-            "forbidden", f"{path} was not issued by the cluster of {directory.path}"
-        ) from error
+            "forbidden",
+            f"{path} was not issued by the cluster of {directory.path}, or its authority has "
+            "been replaced",
+        )
     if not identity.role or not isinstance(public_key, ec.EllipticCurvePublicKey):
         raise LomaraError("invalid", f"{path}: expected the identity.crt of a user or a node")
     hosts = []

@@ -25,7 +25,7 @@ from lomara.deployment.initialize import ClusterDirectory
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.routes import CREATE_SNAPSHOT
 from lomara.runtime.files import write_file_atomically
-from lomara.security.certificates import CLOCK_SKEW_ALLOWANCE, load_certificate
+from lomara.security.certificates import CLOCK_SKEW_ALLOWANCE, load_certificates
 from lomara.security.identity import Identity
 
 Value = TypeVar("Value")
@@ -253,7 +253,7 @@ def find_backup_start(state: ClusterState) -> tuple[str, float]:
 
 def _is_authority_older(state: ClusterState, directory: ClusterDirectory) -> bool:
     """An authority that is newer than the backup's audit entry belongs to another cluster."""
-    authority = load_certificate(directory.client_authority_path)
+    authority = load_certificates(directory.client_authority_path)[-1]
     # A certificate's times are rounded down to seconds.
     creation_time = authority.not_valid_before_utc + CLOCK_SKEW_ALLOWANCE + timedelta(seconds=1)
     return not state.audit_log or creation_time < datetime.fromisoformat(

@@ -10,6 +10,7 @@ from pathlib import Path
 import msgspec
 
 from lomara.config import (
+    ALTERNATE_SECRET_FILE_NAME,
     CLUSTER_FILE_NAME,
     DATA_DIRECTORY_NAME,
     NODE_FILE_NAME,
@@ -24,7 +25,7 @@ from lomara.runtime.toml import load_toml, save_toml
 _ORIGIN_FILE_NAME = "origin.toml"
 _LINKED_NAMES = (
     *(NODE_FILE_NAME, TICKET_SECRET_FILE_NAME, "identity.crt", "identity.key"),
-    *("ca.crt", "client-ca.crt", "client-ca.key"),
+    *("ca.crt", "client-ca.crt", "client-ca.key", ALTERNATE_SECRET_FILE_NAME),
 )
 
 

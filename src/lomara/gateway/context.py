@@ -71,10 +71,12 @@ class GatewayContext(IngestContext):
         )
         self.evaluations = HeldEvaluations(policy.min_sum_size)
         self.is_update_held: Callable[[str], bool] = lambda lease_id: False
-        self._ticket_key = settings.ticket_key
+        self._settings = settings
 
     def decode_ticket(self, text: str) -> Ticket:
-        ticket = decode_site_ticket(self._ticket_key, text)
+        ticket = decode_site_ticket(
+            self._settings.ticket_key, text, self._settings.alternate_ticket_key
+        )
         self.retain_blobs(ticket)
         return ticket
 

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import logging
 import os
+from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 
@@ -14,8 +15,10 @@ from lomara.agent.site.egress import EgressLog
 from lomara.agent.site.identity import follow_coordinators, load_or_enrol, maintain_certificate
 from lomara.gateway.policy import GatewayDirectory, GatewayPolicy, find_source_host
 from lomara.gateway.worker import fetch_settings
+from lomara.protocol import routes
 from lomara.protocol.addresses import format_address, get_local_host
 from lomara.protocol.errors import LomaraError
+from lomara.protocol.gateway_api import GatewaySettings
 from lomara.protocol.gateways import get_gateway_server_name
 from lomara.runtime.children import stop_children
 from lomara.runtime.files import (
@@ -34,6 +37,7 @@ from lomara.transport.listener import find_listen_error
 logger = logging.getLogger(__name__)
 
 STOP_TIMEOUT_SECONDS = 3.0
+KEY_CHECK_SECONDS = 60.0
 
 
 async def run_gateway(
@@ -56,7 +60,7 @@ async def run_gateway(
         policy = replace(policy, host=host, listen_host=policy.listen_host or host)
         if listen_error := find_listen_error(policy.listen_host or host, policy.ports):
             raise LomaraError("conflict", f"{listen_error}; see `base_port` and `listen_host`")
-        await fetch_settings(policy, directory)  # A refusal ends the gateway with its cause.
+        settings = await fetch_settings(policy, directory)  # A refusal ends the gateway.
         write_file_if_changed(directory.effective_policy_path, encode_toml(policy))
         _reassign_held_updates(directory, policy.worker_count)
         _delete_unused_spools(directory, policy.worker_count)
@@ -83,11 +87,30 @@ async def run_gateway(
                 for worker in workers:
                     group.create_task(worker.keep_running())
                 group.create_task(follow_coordinators(profile, connector))
+                group.create_task(_follow_keys(settings, connector, restart_workers))
                 group.create_task(
                     maintain_certificate(credentials, connector, egress_log, restart_workers)
                 )
         finally:
             await stop_children([worker.process for worker in workers], STOP_TIMEOUT_SECONDS)
+
+
+async def _follow_keys(
+    settings: GatewaySettings, connector: Connector, restart_workers: Callable[[], None]
+) -> None:
+    """A worker fetches the keys at its start, and a rotation of the authorities changes them."""
+
+    def get_keys(item: GatewaySettings) -> tuple[str, set[bytes]]:
+        return item.client_authority, {item.ticket_key, item.alternate_ticket_key}
+
+    while True:
+        await asyncio.sleep(KEY_CHECK_SECONDS)
+        with contextlib.suppress(LomaraError):
+            current = await connector.send_request(routes.GET_GATEWAY_SETTINGS)
+            if get_keys(current) != get_keys(settings):
+                logger.info("restarting the workers, because the cluster's keys changed")
+                settings = current
+                restart_workers()
 
 
 async def _find_problem(policy: GatewayPolicy, credentials: Credentials, site: str) -> str:

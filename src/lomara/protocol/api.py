@@ -87,6 +87,14 @@ class Health(Struct, omit_defaults=True):
     has_upload: bool = False  # The coordinator is still receiving or storing HealthQuery.upload.
 
 
+class Authorities(Struct):
+    """What a client needs to follow a rotation. Certificates are in PEM, the newest first."""
+
+    node_authorities: str  # Those that the cluster has not retired.
+    succession: str  # Each node CA's key, signed by its predecessor.
+    serial_prefix: str  # A certificate whose serial starts otherwise should be renewed.
+
+
 class Endpoints(Struct):
     control_addresses: list[str]
     coordinator_addresses: tuple[str, ...] = ()  # For boxes and gateways, with shared ports.
@@ -98,6 +106,7 @@ class Endpoints(Struct):
     # With several cells, for a caller of no site: control_addresses by cell, and a fleet's map.
     cell_addresses: dict[int, list[str]] = {}
     site_cells: dict[str, int] = {}
+    authorities: Authorities | None = None  # Null until the first rotation.
 
 
 class WorkerStatus(Struct):
@@ -604,10 +613,40 @@ class UserRequest(Request):
     scope: Name | None = None  # A member's tenant, or a site administrator's site.
 
 
+class UserTokenRequest(Request):
+    name: Name
+    role: UserRole
+    scope: Name | None = None
+    valid_seconds: Annotated[float, Meta(gt=0, le=90 * 86400)] = 86400.0  # Real seconds.
+
+
+class UserTokenResponse(Struct):
+    token: str  # Decoded by protocol.enrolment.decode_user_token.
+    expiry_wall_time: float
+
+
+class EnrolUserRequest(Request):
+    secret: Annotated[str, Meta(max_length=256)]  # UserToken.secret
+    certificate_request: CertificateRequestPem
+
+
+class CertificateQuery(Request):
+    serial_prefix: Annotated[str, Meta(pattern=r"^[0-9a-f]{1,40}\Z")]  # As in Authorities.
+
+
+class OutdatedCertificates(Struct):
+    """Those that are not revoked, and whose last known certificate is of an earlier authority."""
+
+    box_counts: dict[str, int]  # By site.
+    gateways: list[str]  # With every offline one.
+    users: list[str]
+
+
 class IssuedCertificate(Struct):
     certificate: str  # PEM.
     serial: str
     expiry_wall_time: float
+    authorities: Authorities | None = None  # As in Endpoints.
 
 
 class RevocationRequest(Request):

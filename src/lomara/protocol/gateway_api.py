@@ -11,6 +11,7 @@ class GatewaySettings(Struct):
     client_authority: str  # The CA of boxes' certificates, in PEM.
     cell: int = 0
     link_addresses: tuple[str, ...] = ()  # As in Endpoints.
+    alternate_ticket_key: bytes = b""  # During a rotation, it verifies tickets too.
 
 
 class GatewayStatus(Struct):

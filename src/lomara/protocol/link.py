@@ -73,6 +73,7 @@ class WorkerInfo(Record):
     shared_address: str = ""  # host:port of the node's shared port, if it has one.
     version: str = ""  # Of its software.
     max_cluster_version: int = MAX_CLUSTER_VERSION
+    serial: str = ""  # Of a gateway's certificate.
 
 
 class Credits(Record):

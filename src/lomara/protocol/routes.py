@@ -244,6 +244,15 @@ RENEW_CERTIFICATE = Route(
 CREATE_USER = Route(
     "create_user", "POST", "/v1/users", OPERATORS, api.IssuedCertificate,
     "Sign a user's CSR.", api.UserRequest)
+CREATE_USER_TOKEN = Route(
+    "create_user_token", "POST", "/v1/user-tokens", OPERATORS, api.UserTokenResponse,
+    "Create an expiring token with which one user certifies one key.", api.UserTokenRequest)
+ENROL_USER = Route(
+    "enrol_user", "POST", "/v1/enrol-user", EVERYONE, api.IssuedCertificate,
+    "Exchange a user token's secret and a CSR for a certificate.", api.EnrolUserRequest)
+LIST_OUTDATED_CERTIFICATES = Route(
+    "list_outdated_certificates", "GET", "/v1/outdated-certificates", OPERATORS,
+    api.OutdatedCertificates, "List who has yet to renew during a rotation.", api.CertificateQuery)
 SET_REVOCATION = Route(
     "set_revocation", "PUT", "/v1/revocations", SITE_ADMINS, api.Empty,
     "Revoke or reinstate a certificate serial, box, site or user.", api.RevocationRequest)

@@ -42,14 +42,16 @@ def write_file_if_changed(path: Path, content: bytes) -> None:
         write_file_atomically(path, content)
 
 
-def write_directory_atomically(directory: Path, files: Mapping[str, bytes]) -> None:
+def write_directory_atomically(
+    directory: Path, files: Mapping[str, bytes], mode: int = 0o644
+) -> None:
     """Create `directory`, or replace an empty one, with all of `files` or none of them."""
     directory.parent.mkdir(parents=True, exist_ok=True)
     with tempfile.TemporaryDirectory(dir=directory.parent, prefix=".incomplete-") as temporary:
         root = Path(temporary, "files")
         for name, content in files.items():
             (root / name).parent.mkdir(parents=True, exist_ok=True)
-            write_file_atomically(root / name, content)
+            write_file_atomically(root / name, content, mode)
         for subdirectory, _, _ in os.walk(root):
             sync_directory(Path(subdirectory))
         root.replace(directory)

@@ -5,7 +5,8 @@ signs users, boxes and gateways; coordinators hold its key. Keys are P-256, for 
 """
 
 import ipaddress
-from collections.abc import Collection
+import secrets
+from collections.abc import Collection, Iterable
 from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
@@ -13,7 +14,7 @@ from typing import Self, cast
 
 import msgspec
 from cryptography import x509
-from cryptography.exceptions import UnsupportedAlgorithm
+from cryptography.exceptions import InvalidSignature, UnsupportedAlgorithm
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
@@ -46,11 +47,14 @@ def create_private_key() -> PrivateKey:
     return ec.generate_private_key(ec.SECP256R1())
 
 
-def save_private_key(path: Path, key: PrivateKey) -> None:
-    content = key.private_bytes(
+def encode_private_key(key: PrivateKey) -> bytes:
+    return key.private_bytes(
         serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
     )
-    write_file_atomically(path, content, mode=0o600)
+
+
+def save_private_key(path: Path, key: PrivateKey) -> None:
+    write_file_atomically(path, encode_private_key(key), mode=0o600)
 
 
 def load_private_key(path: Path) -> PrivateKey:
@@ -67,9 +71,26 @@ def encode_certificate(certificate: x509.Certificate) -> str:
     return certificate.public_bytes(serialization.Encoding.PEM).decode()
 
 
-def load_certificate(path: Path) -> x509.Certificate:
+def encode_certificates(certificates: Iterable[x509.Certificate]) -> str:
+    return "".join(map(encode_certificate, certificates))
+
+
+def is_issued_by(certificate: x509.Certificate, issuer: x509.Certificate) -> bool:
     try:
-        return x509.load_pem_x509_certificate(path.read_bytes())
+        certificate.verify_directly_issued_by(issuer)
+    except (InvalidSignature, TypeError, ValueError):
+        return False
+    return True
+
+
+def load_certificate(path: Path) -> x509.Certificate:
+    """Return the first in the file."""
+    return load_certificates(path)[0]
+
+
+def load_certificates(path: Path) -> list[x509.Certificate]:
+    try:
+        return x509.load_pem_x509_certificates(path.read_bytes())
     except (OSError, ValueError) as error:
         raise LomaraError("invalid", f"cannot load the certificate {path}: {error}") from error
 
@@ -122,9 +143,25 @@ class Authority:
 
     @classmethod
     def load(cls, certificate_path: Path) -> Self:
-        """Load NAME.crt and NAME.key."""
+        """Load NAME.key, and its certificate from NAME.crt, which has two during a rotation."""
         key = load_private_key(certificate_path.with_suffix(".key"))
-        return cls(load_certificate(certificate_path), key)
+        for certificate in load_certificates(certificate_path):
+            if certificate.public_key() == key.public_key():
+                return cls(certificate, key)
+        raise LomaraError("invalid", f"{certificate_path} has no certificate of its .key file")
+
+    @property
+    def serial_prefix(self) -> str:
+        """A client CA's serials start with this, so a serial tells which CA has issued it."""
+        identifier = x509.SubjectKeyIdentifier.from_public_key(self.key.public_key())
+        return f"1{identifier.digest.hex()[:7]}"
+
+    def sign_successor(self, successor: "Authority") -> x509.Certificate:
+        """Both have one name, so the result does not count toward this CA's path length of 0."""
+        name, public_key = self.certificate.subject, successor.key.public_key()
+        builder = _start_certificate(name, name, public_key, AUTHORITY_LIFETIME, True)
+        issuer_key = x509.AuthorityKeyIdentifier.from_issuer_public_key(self.key.public_key())
+        return builder.add_extension(issuer_key, critical=False).sign(self.key, hashes.SHA256())
 
     def save(self, certificate_path: Path) -> None:
         save_private_key(certificate_path.with_suffix(".key"), self.key)
@@ -148,6 +185,8 @@ class Authority:
             NameOID.COMMON_NAME: identity.name,
         }
         subject = x509.Name([x509.NameAttribute(*item) for item in attributes.items() if item[1]])
+        if not (is_node or serial):
+            serial = self.serial_prefix + secrets.token_hex(15)
         builder = _start_certificate(
             subject, self.certificate.subject, public_key, lifetime, False, serial
         )

@@ -7,7 +7,6 @@ from pathlib import Path
 
 from lomara.protocol.errors import LomaraError
 from lomara.runtime.files import write_file_atomically
-from lomara.runtime.tls_reads import ExactReadSslObject
 from lomara.security.certificates import (
     PrivateKey,
     get_certificate_identity,
@@ -15,6 +14,7 @@ from lomara.security.certificates import (
     load_certificate,
     save_private_key,
 )
+from lomara.security.handshakes import IssuerNamingSslObject, IssuerNamingSslSocket
 from lomara.security.identity import Identity
 
 
@@ -128,7 +128,8 @@ def describe_tls_error(error: BaseException) -> str | None:
         reason = getattr(cause, "reason", None) if isinstance(cause, ssl.SSLError) else None
         if reason and "ALERT" in reason:
             alert = reason.partition("ALERT_")[2].replace("_", " ").lower()
-            return f"the server refused this client's certificate: {alert}"
+            hint = ", whose authority may have been replaced" * (alert == "unknown ca")
+            return f"the server refused this client's certificate{hint}: {alert}"
         cause = cause.__cause__ or cause.__context__
     return None
 
@@ -136,7 +137,7 @@ def describe_tls_error(error: BaseException) -> str | None:
 def _create_context(protocol: int, authority_path: Path) -> ssl.SSLContext:
     context = ssl.SSLContext(protocol)
     context.minimum_version = ssl.TLSVersion.TLSv1_3
-    context.sslobject_class = ExactReadSslObject
+    context.sslobject_class, context.sslsocket_class = IssuerNamingSslObject, IssuerNamingSslSocket
     _trust_authority(context, authority_path)
     return context
 

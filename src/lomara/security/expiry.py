@@ -8,11 +8,11 @@ from lomara.security.certificates import load_certificate
 from lomara.security.credentials import Credentials
 
 WARNING_PERIOD = timedelta(days=30)
-# Replacing an authority means enrolling every box again.
+# A rotation needs every box to be online once, and every user to renew.
 AUTHORITY_WARNING_PERIOD = timedelta(days=365)
 NODE_REMEDY = "Run `lomara certificate reissue`, copy the node's identity.crt and restart it"
 USER_REMEDY = "Run `lomara user renew`"
-AUTHORITY_REMEDY = "Restore a backup into a new cluster, and enrol again"
+AUTHORITY_REMEDY = "An operator must run `lomara certificate rotate start`"
 
 
 def read_expiry_time(certificate_path: Path) -> float:

@@ -23,12 +23,14 @@ from lomara.security.certificates import (
     create_signing_request,
     get_cluster_id,
     load_certificate,
+    load_certificates,
     load_private_key,
     validate_identity,
 )
 from lomara.security.credentials import Credentials, create_anonymous_context
 from lomara.security.identity import Identity, format_serial
 from lomara.security.profile import PROFILE_FILE_NAME, Profile, load_profile
+from lomara.security.trust import update_trust
 
 logger = logging.getLogger(__name__)
 
@@ -137,26 +139,37 @@ async def maintain_certificate(
     egress_log: EgressLog,
     on_renewal: Callable[[], None],
 ) -> None:
-    """Renew the certificate whenever it is due, and load a reissued one, until cancelled."""
+    """Renew the certificate whenever it is due, load a reissued one, and follow a rotation."""
     loaded = load_certificate(credentials.certificate_path)
+    trusted = load_certificates(credentials.authority_path)
 
     def load_changed_certificate() -> None:
-        nonlocal loaded
+        nonlocal loaded, trusted
         try:
-            if (certificate := load_certificate(credentials.certificate_path)) == loaded:
+            if connector.authorities:
+                update_trust(credentials, connector.authorities)
+        except (LomaraError, OSError) as error:
+            logger.warning("cannot save the cluster's new authorities: %s", error)
+        try:
+            certificate = load_certificate(credentials.certificate_path)
+            authorities = load_certificates(credentials.authority_path)
+            if (certificate, authorities) == (loaded, trusted):
                 return
             connector.ssl_context, loaded = credentials.create_client_context(), certificate
         except (LomaraError, OSError) as error:
             logger.warning("cannot load the changed certificate: %s", error)
             return
+        message = "renewed the certificate" if authorities == trusted else "the authorities changed"
+        trusted = authorities
         on_renewal()
-        logger.info(
-            "renewed the certificate", extra={"serial": format_serial(loaded.serial_number)}
-        )
+        logger.info(message, extra={"serial": format_serial(loaded.serial_number)})
 
     while True:
         load_changed_certificate()
-        if (expiry := loaded.not_valid_after_utc) - datetime.now(UTC) < _RENEWAL_MARGIN:
+        prefix = connector.authorities.serial_prefix if connector.authorities else ""
+        is_outdated = not format_serial(loaded.serial_number).startswith(prefix)
+        expiry = loaded.not_valid_after_utc
+        if is_outdated or expiry - datetime.now(UTC) < _RENEWAL_MARGIN:
             signing_request = create_signing_request(load_private_key(credentials.key_path))
             try:
                 egress_log.record("renewal", certificate_request=signing_request)
@@ -175,7 +188,9 @@ async def maintain_certificate(
 
 async def update_coordinators(profile: Profile, connector: Connector) -> None:
     try:
-        addresses = (await connector.send_request(routes.GET_ENDPOINTS)).coordinator_addresses
+        endpoints = await connector.send_request(routes.GET_ENDPOINTS)
+        connector.record_authorities(endpoints)
+        addresses = endpoints.coordinator_addresses
         if addresses and addresses != connector.coordinators:
             dataclasses.replace(profile, coordinators=addresses).save()
             connector.coordinators = addresses

@@ -247,6 +247,12 @@ class LocalHandlers:
         status.caller = api.Caller(identity.name, identity.role, identity.scope)
         if identity.role == "site_admin":
             status.workers = []
+        authorities = self._node.authorities
+        if authorities and not identity.serial.startswith(authorities.serial_prefix):
+            status.advice.append(
+                "The cluster is replacing its authorities. Run `lomara user renew`, or you will "
+                "lose your access."
+            )
         version = status.cluster_version or MAX_CLUSTER_VERSION
         if status.leader and any((x.max_cluster_version or 0) > version for x in status.nodes):
             with contextlib.suppress(LomaraError):

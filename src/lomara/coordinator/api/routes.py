@@ -33,10 +33,12 @@ from lomara.coordinator.api.operations import forks as fork_operations
 from lomara.coordinator.api.operations import gateways as gateway_operations
 from lomara.coordinator.api.operations import quotas as quota_operations
 from lomara.coordinator.api.operations import recovery as recovery_operations
+from lomara.coordinator.api.operations import rotation as rotation_operations
 from lomara.coordinator.api.operations import sites as site_operations
 from lomara.coordinator.api.operations import statistics as statistics_operations
 from lomara.coordinator.api.operations import tasks as task_operations
 from lomara.coordinator.api.operations import usage as usage_operations
+from lomara.coordinator.api.operations import user_tokens as user_token_operations
 from lomara.coordinator.api.operations import versions as version_operations
 from lomara.coordinator.api.operations.backup import REPLICA_PATH, SnapshotExporter
 from lomara.coordinator.api.requests import create_envelope
@@ -75,6 +77,7 @@ _QUERIES = (
     *gateway_operations.QUERIES,
     *quota_operations.QUERIES,
     *recovery_operations.QUERIES,
+    *rotation_operations.QUERIES,
     *site_operations.QUERIES,
     *statistics_operations.QUERIES,
     *task_operations.QUERIES,
@@ -92,6 +95,7 @@ _ACTIONS = (
     *recovery_operations.ACTIONS,
     *site_operations.ACTIONS,
     *task_operations.ACTIONS,
+    *user_token_operations.ACTIONS,
     *version_operations.ACTIONS,
 )
 

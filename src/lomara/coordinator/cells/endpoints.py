@@ -64,6 +64,7 @@ class EndpointDirectory:
             workers = await self._fetch_workers(cell)
         coordinators = self._node.cluster.coordinator_addresses
         endpoints = api.Endpoints(workers.control_addresses, coordinators)
+        endpoints.authorities = self._node.authorities
         if site:
             shared_addresses = list_shared_addresses(state, self._node)
             endpoints.coordinator_addresses = select_coordinators(

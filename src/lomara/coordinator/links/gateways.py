@@ -58,6 +58,7 @@ class GatewayRights:
             spool_bytes=0,  # Its first report follows.
             certificate_expiry_time=self._expiry_time,
             site=self._site,
+            serial=self._identity.serial,
             version=filter_version(declared.version),
             max_cluster_version=declared.max_cluster_version,
             min_sum_size=min(max(1, declared.min_sum_size), MAX_SUM_SIZE),

@@ -64,7 +64,7 @@ async def handle_link(
     term = driver.get_term()
     rights = None
     if identity.role == "gateway":
-        signer = TicketSigner(config.ticket_secret)
+        signer = TicketSigner(config.ticket_secret, config.alternate_ticket_secret)
         expiry_time = get_peer_expiry_time(request)
         rights = GatewayRights(driver.controller.state, identity, expiry_time, signer)
         try:

@@ -13,6 +13,7 @@ from lomara.core.state import ClusterState, EnrolmentToken
 from lomara.protocol.site_api import SiteRules
 
 ACCESS_RECORD_FILE_NAME = "access.json"
+CERTIFYING_ACTIONS = ("create_user", "enrol_user", "renew_certificate")  # In the audit log.
 
 
 class LogPosition(NamedTuple):
@@ -64,7 +65,7 @@ def copy_access_rules(state: ClusterState) -> AccessRules:
 
 
 def list_user_names(state: ClusterState) -> list[str]:
-    actions = ("create_user", "renew_certificate")
+    actions = ("create_user_token", *CERTIFYING_ACTIONS)
     entries = (entry for entry in state.audit_log if entry.action in actions)
     names = {entry.target for entry in entries if not entry.actor.startswith("gateway:")}
     return sorted(names.union(state.restored_user_names))

@@ -26,7 +26,13 @@ from lomara.protocol import api
 from lomara.protocol.enrolment import SiteToken, encode_site_token
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.gateways import get_gateway_node_name
-from lomara.security.certificates import BOX_LIFETIME, USER_LIFETIME, Authority, encode_certificate
+from lomara.security.certificates import (
+    BOX_LIFETIME,
+    USER_LIFETIME,
+    Authority,
+    encode_certificate,
+    validate_identity,
+)
 from lomara.security.identity import Identity, format_serial
 
 MAX_SITE_TOKEN_COUNT = 1000  # Unexpired tokens of one site.
@@ -34,7 +40,7 @@ MAX_SITE_TOKEN_COUNT = 1000  # Unexpired tokens of one site.
 _load_authority = cache(Authority.load)
 
 
-def _hash_secret(secret: str) -> str:
+def hash_secret(secret: str) -> str:
     return hashlib.sha256(secret.encode()).hexdigest()
 
 
@@ -43,21 +49,27 @@ def _list_token_digests(call: Call, site: str, now: float) -> list[str]:
     return [key for key, token in tokens if token.site == site and token.expiry_wall_time > now]
 
 
-def _sign_request(
-    call: Call, certificate_request: str, identity: Identity, lifetime: timedelta
-) -> api.IssuedCertificate:
+def check_identity_allowed(call: Call, identity: Identity) -> None:
+    validate_identity(identity)
     if identity.is_revoked(call.state.revoked):
         raise LomaraError(
             "forbidden",
             f"{identity.role} {identity.name!r} or its site is revoked; "
             "an operator must reinstate it first",
         )
+
+
+def sign_request(
+    call: Call, certificate_request: str, identity: Identity, lifetime: timedelta
+) -> api.IssuedCertificate:
+    check_identity_allowed(call, identity)
     authority = _load_authority(call.node.credentials.client_authority_path)
     certificate = authority.sign_request(certificate_request, identity, lifetime)
     return api.IssuedCertificate(
         certificate=encode_certificate(certificate),
         serial=format_serial(certificate.serial_number),
         expiry_wall_time=certificate.not_valid_after_utc.timestamp(),
+        authorities=call.node.authorities,
     )
 
 
@@ -80,7 +92,7 @@ def create_site_token(call: Call) -> Change:
     return Change(
         [
             *assign_new_site(call.state, site),
-            AddEnrolmentToken(_hash_secret(token.secret), EnrolmentToken(site, expiry), now),
+            AddEnrolmentToken(hash_secret(token.secret), EnrolmentToken(site, expiry), now),
         ],
         site,
         f"valid_seconds={request.valid_seconds:g}",
@@ -102,15 +114,15 @@ def delete_site_tokens(call: Call) -> Change:
 
 def enrol_box(call: Call) -> Change:
     request = call.decode_body(api.EnrolRequest)
-    token_digest = _hash_secret(request.secret)
+    token_digest = hash_secret(request.secret)
     token = call.state.enrolment_tokens.get(token_digest)
-    if token is None or token.expiry_wall_time <= time.time():
+    if token is None or token.user or token.expiry_wall_time <= time.time():
         raise LomaraError(
             "unauthenticated", "the site token has expired or is unknown; ask for a new one"
         )
     identity = Identity(request.role, request.box, token.site)
     _check_name_unused(call, identity)
-    issued = _sign_request(call, request.certificate_request, identity, BOX_LIFETIME)
+    issued = sign_request(call, request.certificate_request, identity, BOX_LIFETIME)
     return Change(
         [EnrolBox(request.box, token.site, is_gateway=request.role == "gateway")],
         request.box,
@@ -137,7 +149,7 @@ def find_online_name(call: Call) -> OnlineSites:
 def find_enrolling_site(state: ClusterState, envelope: Envelope) -> str:
     """Return an empty string for an unknown token."""
     secret = msgspec.json.decode(envelope.body, type=api.EnrolRequest).secret
-    token = state.enrolment_tokens.get(_hash_secret(secret))
+    token = state.enrolment_tokens.get(hash_secret(secret))
     return token.site if token else ""
 
 
@@ -155,7 +167,7 @@ def _check_name_unused(call: Call, identity: Identity) -> None:
 def renew_certificate(call: Call) -> Change:
     identity, request = call.identity, call.decode_body(api.RenewRequest)
     lifetime = BOX_LIFETIME if identity.role in ("box", "gateway") else USER_LIFETIME
-    issued = _sign_request(call, request.certificate_request, identity, lifetime)
+    issued = sign_request(call, request.certificate_request, identity, lifetime)
     detail = f"serial={issued.serial} previous_serial={identity.serial}"
     return Change([], identity.name, detail, issued, is_audited=identity.role != "box")
 
@@ -163,7 +175,7 @@ def renew_certificate(call: Call) -> Change:
 def create_user(call: Call) -> Change:
     request = call.decode_body(api.UserRequest)
     identity = Identity(request.role, request.name, request.scope or "")
-    issued = _sign_request(call, request.certificate_request, identity, USER_LIFETIME)
+    issued = sign_request(call, request.certificate_request, identity, USER_LIFETIME)
     detail = f"{describe_user(identity)}serial={issued.serial}"
     return Change([], identity.name, detail, issued)
 

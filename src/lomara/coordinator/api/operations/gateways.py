@@ -34,9 +34,11 @@ def get_gateway_settings(call: Call) -> gateway_api.GatewaySettings:
     if call.node.cluster.insecure:
         raise LomaraError("invalid", "a cluster with insecure=true cannot have gateways")
     cell = call.state.get_site_cell(call.identity.scope)
+    secret, site = call.node.alternate_ticket_secret, call.identity.scope
     return gateway_api.GatewaySettings(
         time_scale=call.state.time_scale,
-        ticket_key=TicketSigner(call.node.ticket_secret).derive_site_key(call.identity.scope),
+        ticket_key=TicketSigner(call.node.ticket_secret).derive_site_key(site),
+        alternate_ticket_key=secret and TicketSigner(secret).derive_site_key(site),
         client_authority=call.node.credentials.client_authority_path.read_text(),
         cell=cell,
         link_addresses=list_link_addresses(call.state, call.node, cell),
