@@ -61,6 +61,9 @@ def _export_site(context: Context, site: str, move: SiteMove, boxes: list[Box]) 
     for box in boxes:
         if box.worker is not None:
             context.send_to_box(box, DisconnectBox(box.name, box.connection))
+            # The order is repeated until the box has left: the site may return before the worker
+            # gets a directory without it.
+            state.workers[box.worker].displaced_connections[box.connection] = box.name
             set_offline(context, box, state.time)
         # Safe without a confirmation: the target's Welcome stops every lease that it lacks.
         for lease in list(box.leases.values()):
