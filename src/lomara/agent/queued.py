@@ -1,6 +1,7 @@
 """A box's queued grants, each until the lease that it follows is uploaded."""
 
 import asyncio
+import logging
 import time
 from collections.abc import Callable
 from typing import NamedTuple
@@ -9,6 +10,8 @@ from msgspec.structs import replace
 
 from lomara.protocol.box import Grant
 from lomara.protocol.clock import ClusterClock
+
+logger = logging.getLogger(__name__)
 
 
 class _Entry(NamedTuple):
@@ -54,5 +57,6 @@ class QueuedGrants:
             self.drop_grant(grant.lease)
             return None
         self._entries.pop(grant.lease).timer.cancel()
+        logger.debug("starting a queued grant", extra={"lease": grant.lease})
         timeout_seconds = max(0.0, grant.timeout_seconds - waited_seconds)
         return replace(grant, follows=None, slices=None, timeout_seconds=timeout_seconds)
