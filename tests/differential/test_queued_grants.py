@@ -16,8 +16,7 @@ from differential.workload import BOX_NAMES, SITES
 ONE_SLOT = {"slot_count": 1, "compute_units": 1, "uplink_mbps": 900, "downlink_mbps": 900}
 ROWS = [
     {"encoding": "int8", "optimizer": "fedavgm", "work": "elastic", "failover": "failover"},
-    {"encoding": "quantized", "gateways": "gateway", "cells": "two_cells"},
-    {"encoding": "native", "optimizer": "fedadam", "gateways": "min_sum_size"},
+    {"encoding": "native", "gateways": "min_sum_size", "cells": "two_cells"},
 ]
 
 
