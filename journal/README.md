@@ -22,6 +22,7 @@ A file describes the commit that it names, and [the docs](../docs/architecture.m
 - [One leader with 1,000 tasks](many-tasks.md)
 - [Cells: several logs behind one cluster](cells.md)
 - [Cells as processes](cell-processes.md)
+- [The national workload at full size](national.md)
 - [Credits](credits.md)
 - [Headroom on separate machines](headroom.md)
 - [Scale](scale.md)

@@ -103,4 +103,4 @@ against 0.826064, and a bound of 1,534.5 against 1,534.6. On 600 random fleets t
 
 ## What remains
 
-A mass end of sessions is one command for each worker, and once held a starved leader of 40,000 boxes for 6.7 s.
+A mass end of sessions is one command for each worker, and once held a starved leader of 40,000 boxes for 6.7 s. [national.md](national.md) continues from here.

@@ -14,7 +14,6 @@ The testers, all models, had no time for these. None was repeated with a control
 - With rounds shorter than their leases, a `min_sum_size` site lost 10 of 34 unacknowledged updates on one cell, and 22 of 36 on two.
 - When a stopped agent continued, its revoked lease overlapped the replacement by 0.3 s, one over `max_leases`. Another lease started at a paused site, and was revoked within 1 ms.
 - After `cluster replace` and `cluster add`, a coordinator did not vote within 90 s, in one loaded run of `test_destroyed_node_is_replaced_and_an_aggregator_comes_and_goes`. 25 repetitions passed, and the logs were not kept.
-- A mass end of sessions stalled a leader that was short of CPU for 6.7 s.
 
 ## From reading
 

@@ -127,9 +127,21 @@ async def host(worker, monkeypatch):
     echo_host, capacity = EchoHost(), replace(CAPACITY, max_suspended_leases=1)
     async with (
         worker.create_connector() as connector,
-        worker.run_box(Box("box", "site", capacity, echo_host, connector)),
+        worker.run_box(box := Box("box", "site", capacity, echo_host, connector)),
     ):
+        echo_host.box = box
         yield echo_host
+
+
+async def test_draining_box_releases_a_grant_that_has_suspended_its_lease(worker, host):
+    await worker.send_grant("box:1")
+    await host.wait_for_work()
+    draining = asyncio.create_task(host.box.drain())
+
+    await worker.send_grant("box:2", slot_count=2, slices={"box:1": 0.0})
+
+    await expect_release(worker, "box:2", "revoked")
+    draining.cancel()
 
 
 @pytest.mark.slow

@@ -6,6 +6,7 @@ from support.evaluations import list_pending, run_evaluation_lease
 
 from lomara.core import commands
 from lomara.core.leases.lifecycle import get_answer
+from lomara.leadership.grants import GrantWriter
 from lomara.protocol import link
 from lomara.protocol.box import Receipt, Rejection, Release, Resolve
 from lomara.protocol.errors import LomaraError
@@ -130,6 +131,20 @@ def test_box_with_an_update_in_two_cells_counts_once():
     leases += cells.second.train("g")
 
     assert cells.aggregate() == leases
+
+
+def test_disconnection_of_a_moved_box_is_repeated_until_it_has_left(cells):
+    source = cells.first
+    [worker] = source.state.workers.values()
+    connections = {box.connection: name for name, box in source.state.boxes.items()}
+    expected = [link.DisconnectBox(name, number) for number, name in connections.items()]
+
+    cells.apply(commands.AssignSite(source.site, 2))
+
+    assert GrantWriter(source.state).create_repeated_orders(worker, 0.0) == expected
+    for number, name in connections.items():
+        source.report(link.BoxLeft(name, number, 0.0))
+    assert GrantWriter(source.state).create_repeated_orders(worker, 0.0) == []
 
 
 def test_moved_box_evaluates_no_version_twice():

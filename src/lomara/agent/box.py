@@ -345,7 +345,13 @@ class Box:
             self._set_slices(grant.slices)
         if lease := self._leases.get(lease_id):
             lease.move(grant.bulk_address)
-        if self._is_draining or self._is_lease_known(lease_id):
+        if self._is_lease_known(lease_id):
+            return
+        if self._is_draining:
+            # An ignored grant holds its slot until its deadline. A released one is repeated at
+            # once, so only a suspended lease's need of that slot justifies it.
+            if not all(lease.uplink_mbps for lease in self._leases.values()):
+                self._release_unstarted_lease(lease_id)
             return
         self._context.inline_bodies.expect_body(grant)
         if grant.follows:

@@ -164,7 +164,10 @@ def _find_failure_setting(scheduler: Scheduler, job: JobState) -> str:
 
 def _has_slow_boxes(scheduler: Scheduler, job: JobState) -> bool:
     """Whether a lease that starts at the end of a round can be too late on some box."""
-    rates, durations = job.requirements.compute_lease_rates(scheduler.planner.supply_table.fleet)
+    fleet = take_snapshot(
+        scheduler.fleet, None, include_offline=False, tolerance=SNAPSHOT_TOLERANCE
+    )
+    rates, durations = job.requirements.compute_lease_rates(fleet)
     slowdown = scheduler.fleet.take_census(scheduler.state.time).max_slowdown
     spec = job.job.spec
     seconds = durations[rates > 0].max(initial=0.0) - spec.train_seconds + job.train_seconds
