@@ -97,3 +97,9 @@ One thread on Zen 5, in memory, CPU-s/GB, best of four:
 
 A transfer costs a worker about 1.1 with the kernel's part, so these would save 8% and 17% of it. Neither is worth a
 second certificate stack or our own nonces.
+
+## The number of workers
+
+With k workers, each transfers 2n/k models for a round of n leases, and the reducer receives k sums, each with a fixed cost of
+about 4 MB. The minimum is at k = sqrt(2ns / (s + 4 MB)) for a size s: 2 for 8 leases of 2 MB, 5 for 32, and 4 for 8 of 200 MB, as
+measured above. The model's holders come first. [A short round with one commit](one-commit-rounds.md) has the gain.
