@@ -38,3 +38,9 @@ A mean of the boxes' AUROCs gave 0.833 where the pooled value was 0.811, because
 
 The chosen rule reuses the limit that rounds, cells, changes and restores already obey. Early stopping lowers the same limit.
 It does not rewrite `max_versions`, so the submitted task file still equals the spec.
+
+## Local tensors
+
+The server treats them as frozen tensors, so updates, aggregation, encodings and clipping needed no change. Only the box replaces their values.
+`state_from` copies that one file and not the `state_directory`, which can hold anything. The box records the dataset, code and privacy
+of each file, and checks the rules itself, because a site must not depend on the coordinator for them.

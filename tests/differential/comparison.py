@@ -36,7 +36,7 @@ SCALAR_TOLERANCE = 1e-9  # Relative.
 
 
 def list_differences(record: RunRecord) -> list[str]:
-    differences = list(compare_receipts(record))
+    differences = [*compare_receipts(record), *compare_local_values(record)]
     for task in record.tasks:
         for compare in TASK_COMPARISONS:
             differences += (f"{task}: {text}" for text in compare(record, task))
@@ -47,6 +47,18 @@ def compare_receipts(record: RunRecord) -> Iterator[str]:
     for lease in sorted(record.acknowledged_leases):
         if not record.list_lease_tasks(lease):
             yield f"acknowledged lease {lease} is neither published nor pending"
+
+
+def compare_local_values(record: RunRecord) -> Iterator[str]:
+    """A lease gets its box's last result, also in a fork, unless that lease was stopped first."""
+    for box, leases in record.local_values.items():
+        expected = [create_model(record.seed, "first")["personal"].tolist()]
+        for task, received, trained in leases:
+            if received not in expected:
+                yield f"{box} has {received} in a lease of {task}; expected one of {expected}"
+            expected = [received, trained]
+        if len({tuple(received) for _, received, _ in leases}) < len(leases) / 2:
+            yield f"{box} has lost most of its results"
 
 
 def compare_manifests(record: RunRecord, task: str) -> Iterator[str]:

@@ -8,7 +8,11 @@ CANDIDATE_COUNT = 200  # For each row.
 
 
 def list_pairs(row: Mapping[str, str]) -> set[tuple[tuple[str, str], ...]]:
-    return set(combinations(sorted(row.items()), 2))
+    """A merge family has no local tensors, so its row covers no other pair with them."""
+    pairs = set(combinations(sorted(row.items()), 2))
+    if row["merging"] == "single":
+        return pairs
+    return {x for x in pairs if ("local_tensors", "personal") not in x or "merging" in dict(x)}
 
 
 def create_covering_array(factors: Mapping[str, Sequence[str]], seed: int) -> list[dict[str, str]]:

@@ -190,6 +190,13 @@ FACTORS = {
             keys={"min_work_fraction": 0.5, "max_work_fraction": 3},
         ),
     },
+    "local_tensors": {
+        "shared": Feature(lambda record: not record.local_values),
+        "personal": Feature(
+            lambda record: len(record.local_values) == len(BOX_NAMES) or "second" in record.tasks,
+            has_local_tensors=True,
+        ),
+    },
     "fork": {
         "unforked": Feature(lambda record: "fork" not in record.tasks),
         "forked": Feature(lambda record: len(record.tasks["fork"].versions) > 1, fork_version=6),

@@ -1,6 +1,6 @@
 """What the clients of one run saw, as plain data."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any
 
 from differential.workload import Tensors
@@ -39,6 +39,11 @@ class RunRecord:
     acknowledged_leases: set[str]  # From the agents' logs.
     gateway_sums: list[set[str]]  # The boxes of each, from the gateways' egress logs.
     site_cells: dict[str, int]  # At the end.
+
+    # By box: the received and the trained value of the local tensor in each lease, in order.
+    local_values: dict[str, list[tuple[str, list[float], list[float]]]] = field(
+        default_factory=dict
+    )
 
     def list_updates(self) -> list[Json]:
         return [update for task in self.tasks.values() for update in task.list_updates()]

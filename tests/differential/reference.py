@@ -133,7 +133,7 @@ class TaskReference:
         return self._versions[update.base_version].tensors[name]
 
     def _compute_tensor(self, name: str, previous: np.ndarray, updates: list[Update]) -> np.ndarray:
-        if name in self._spec.get("frozen_tensors", ()):
+        if name in (*self._spec.get("frozen_tensors", ()), *self._spec.get("local_tensors", ())):
             return previous
         counts = np.array([x.own_count if self._is_head(name) else x.trunk_count for x in updates])
         weights = counts * [update.discount for update in updates]

@@ -46,6 +46,7 @@ class Case:
     optimizer: Json = field(default_factory=dict)
     site_lags: dict[str, int] = field(default_factory=dict)  # The versions that a lease lasts.
     has_held_out_site: bool = False
+    has_local_tensors: bool = False  # Unless its tasks are merged, which refuses them.
     fork_version: int | None = None  # Of the first task, which is forked once it has finished.
     node_count: int = 3
     cell_count: int = 1
@@ -72,6 +73,9 @@ class Case:
             "config": {"seed": self.seed, "frozen_names": self.keys.get("frozen_tensors", [])},
             **self.keys,
         }
+        spec["config"]["has_local_tensors"] = self.has_local_tensors and "merge_family" not in spec
+        if spec["config"]["has_local_tensors"]:
+            spec["local_tensors"] = ["personal"]
         if self.has_held_out_site:
             spec["sites"] = [f"!{site}" for site in HELD_OUT_SITES]
             if "merge_family" not in spec and not self.site_lags:
@@ -116,6 +120,10 @@ def run_case(case: Case, directory: Path) -> RunRecord:
             {lease for box in BOX_NAMES for lease in _read_receipts(directory / box)},
             [boxes for gateway in gateways for boxes in gateway.list_sent_sums()],
             {site: client.admin.get_site_cell(site).cell for site in SITES},
+            local_values={
+                path.name: list(map(json.loads, path.read_text().splitlines()))
+                for path in marker_directory.glob("local-*")
+            },
         )
 
 

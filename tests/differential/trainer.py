@@ -1,7 +1,10 @@
 """Runs the workload on a real agent, at the pace that the test sets."""
 
+import json
 import time
 from pathlib import Path
+
+import numpy as np
 
 from differential.workload import (
     compute_arrays,
@@ -23,6 +26,12 @@ def find_last_start(directory: Path, box: str) -> int:
     return max((int(path.suffix[1:]) for path in directory.glob(f"{box}.*")), default=-1)
 
 
+def _log_local_tensor(model: Model, context: TaskContext, trained: np.ndarray) -> None:
+    path = Path(context.data_options["marker_directory"], f"local-{context.data_options['box']}")
+    with path.open("a") as file:
+        file.write(json.dumps([context.task, model["personal"].tolist(), trained.tolist()]) + "\n")
+
+
 def train(model: Model, context: TaskContext) -> TrainResult:
     box, version = context.data_options["box"], context.base_version
     site = box.partition("-")[0]
@@ -33,6 +42,8 @@ def train(model: Model, context: TaskContext) -> TrainResult:
     key = (context.config["seed"], context.task, box)
     trained = {name: train_tensor(*key, version, name, base) for name, base in model.items()}
     trained |= {name: model[name] for name in context.config["frozen_names"]}
+    if context.config["has_local_tensors"]:
+        _log_local_tensor(model, context, trained["personal"])
     scalars = compute_scalars(*key, "train", model)
     return TrainResult(trained, get_sample_count(*key), scalars, get_work_fraction(*key, version))
 

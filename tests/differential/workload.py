@@ -35,6 +35,7 @@ def create_model(seed: int, task: str) -> Tensors:
         "head.weight": head.standard_normal(9, np.float32),
         "head.running_mean": np.zeros(4, np.float32),
         "head.count": np.zeros(2, np.int32),
+        "personal": trunk.standard_normal(3, np.float32),
     }
 
 

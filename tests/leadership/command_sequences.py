@@ -76,6 +76,8 @@ PATCHED_VALUES = SUBMITTED_VALUES | {
     "best_metric": [None, "loss", "recall"],
     "early_stopping_versions": [None, 1],
     "min_sites": [1, 2],
+    "local_tensors": [[], ["head"]],
+    "state_from": [None, *TASKS],
     "sites": [None, ["site", "site1"], ["!site0"]],
     "evaluation_sites": [None, ["site", "site2"]],
     "arrays": [{}, {"counts": [2]}],

@@ -68,6 +68,7 @@ def create_grant(
         patches=None if terms.patches is None else tuple(map(_describe_patch, terms.patches)),
         work_bounds=lease.work_bounds,
         arrays=None if lease.train else terms.arrays,
+        local=terms.local,
         follows=lease.follows,
         start_timeout_seconds=max(0.0, lease.start_deadline - cluster_time),
     )

@@ -37,7 +37,16 @@ def _find_refusal(job: Requirements, capacity: Capacity) -> Cause | None:
         return Cause("tenant", "tenant", "do not accept its tenant")
     if (condition := find_unmet_condition(capacity, spec)) is None:
         return None
-    keys = ("config", "tensor_order", "encoding", "arrays", "frozen_tensors", "gpus", "memory_mb")
+    keys: tuple[str, ...] = (
+        "config",
+        "tensor_order",
+        "encoding",
+        "arrays",
+        "frozen_tensors",
+        "gpus",
+        "memory_mb",
+    )
+    keys += ("local_tensors", "state_from")
     setting = next((key for key in keys if key in condition), "privacy")
     rules = capacity.privacy
     if rules and spec.min_updates < rules.min_boxes:

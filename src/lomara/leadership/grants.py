@@ -19,6 +19,7 @@ from lomara.core.leases.states import STOPPED_STATES
 from lomara.core.rounds.sealing import get_end_time
 from lomara.core.state import ClusterState, Lease, Worker
 from lomara.core.tasks.frozen import find_job_frozen
+from lomara.core.tasks.local_tensors import describe_local_tensors
 from lomara.core.tasks.records import list_lease_records
 from lomara.core.updates.limits import create_limits
 from lomara.protocol.box import MAX_QUEUED_SECONDS
@@ -127,6 +128,7 @@ def _create_terms(state: ClusterState, lease: Lease) -> LeaseTerms:
         patches=list_lease_patches(state, get_lease_jobs(state, lease)[0], lease),
         frozen=_find_lease_frozen(state, lease),
         arrays=spec.arrays or None,
+        local=describe_local_tensors(state, lease, spec),
         max_sample_counts=limits if len(set(limits)) > 1 else (),
     )
 

@@ -10,6 +10,7 @@ from msgspec import Meta, Struct
 
 from lomara.protocol.arrays import DEFAULT_MIN_COUNT, ApprovedShapes, ArrayShapes, ArrayValues
 from lomara.protocol.errors import ErrorCode
+from lomara.protocol.local_tensors import LocalTensors
 from lomara.protocol.quantization import Quantization
 from lomara.protocol.resources import GpuCount, MemoryMb, Resources
 from lomara.protocol.tasks import (
@@ -54,6 +55,7 @@ CLIPPING_FEATURE = "clipping"
 TENSOR_ORDER_FEATURE = "tensor_order"
 QUANTIZED_FEATURE = "quantized"
 FROZEN_TENSORS_FEATURE = "frozen_tensors"
+LOCAL_TENSORS_FEATURE = "local_tensors"
 ARRAYS_FEATURE = "arrays"  # Such a box also declares which metrics its policy allows.
 EXTENSION_FEATURE = "extension"  # The box may send Extend.
 # No task needs it. A box without it gets no Grant with `follows`.
@@ -278,6 +280,7 @@ class Grant(Message, tag="grant"):
     patches: tuple[GrantedPatch, ...] | None = None
     quantization: Quantization | None = None  # With the `quantized` encoding.
     frozen: GrantedFrozen | None = None
+    local: LocalTensors | None = None
     arrays: ArrayShapes | None = None  # Those that an evaluation may have.
     follows: str | None = None  # It is queued, and starts when this lease is released as uploaded.
     start_timeout_seconds: float = 0.0  # From receipt of a queued grant to its latest start.

@@ -8,6 +8,7 @@ from lomara.protocol.box import (
     CLIPPING_FEATURE,
     CONFIG_LISTS_FEATURE,
     FROZEN_TENSORS_FEATURE,
+    LOCAL_TENSORS_FEATURE,
     QUANTIZED_FEATURE,
     TENSOR_ORDER_FEATURE,
     Capacity,
@@ -68,6 +69,10 @@ def find_unmet_condition(capacity: Capacity, spec: TaskSpec) -> str | None:
         return 'their agent is too old for encoding = "quantized"'
     if spec.arrays and ARRAYS_FEATURE not in capacity.features:
         return "their agent is too old for [arrays]"
+    if spec.local_tensors and LOCAL_TENSORS_FEATURE not in capacity.features:
+        return "their agent is too old for `local_tensors`"
+    if spec.state_from and get_withdrawal_key(spec.tenant, spec.state_from) in capacity.withdrawals:
+        return "their site has withdrawn from the task of `state_from`"
     if spec.frozen_tensors and FROZEN_TENSORS_FEATURE not in capacity.features:
         return "their agent is too old for `frozen_tensors`"
     if spec.gpus > capacity.gpus:

@@ -8,6 +8,9 @@ TENSOR_ORDER_ERROR = "tensor_order"
 INVALID_TENSOR_ORDER_ERROR = "invalid_tensor_order"
 TENSOR_NAMES_ERROR = "tensor_names"
 FROZEN_TENSOR_ERROR = "frozen_tensor_changed"
+NO_LOCAL_TENSORS_ERROR = "no_local_tensors"
+LOCAL_TENSORS_FORBIDDEN_ERROR = "local_tensors_forbidden"
+LOCAL_TENSORS_MISMATCH_ERROR = "local_tensors_mismatch"
 ARRAY_SHAPE_ERROR = "array_shape"
 ARRAY_VALUES_ERROR = "array_values"
 # What a private task and an earlier release's agent report instead of TENSOR_ORDER_ERROR, and what
@@ -33,6 +36,12 @@ def list_error_advice(
         FROZEN_TENSOR_ERROR: "the trainer changed a tensor that `frozen_tensors` matches; set its "
         "requires_grad to False and keep its BatchNorm layers in eval mode, or submit a task "
         "whose patterns leave it out",
+        NO_LOCAL_TENSORS_ERROR: "the box has not trained the task of `state_from`; omit its site "
+        "from evaluation_sites, or omit state_from to evaluate the initial values",
+        LOCAL_TENSORS_FORBIDDEN_ERROR: "the site has changed the dataset, or no longer allows the "
+        "code, with which the task of `state_from` trained; submit the task without that key",
+        LOCAL_TENSORS_MISMATCH_ERROR: "the local tensors of the task of `state_from` have other "
+        "names, shapes or dtypes than this task's",
         ARRAY_SHAPE_ERROR: "an array of `evaluate` has another shape than the task's [arrays] "
         "declares; `lomara try` names it",
         ARRAY_VALUES_ERROR: "an array of `evaluate` has NaN, infinity or values that are no real "

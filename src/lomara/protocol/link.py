@@ -27,6 +27,7 @@ from lomara.protocol.errors import ErrorCode
 from lomara.protocol.gateways import MAX_SUM_SIZE
 from lomara.protocol.health import WorkerHealth
 from lomara.protocol.limits import NormExcess, UpdateLimits
+from lomara.protocol.local_tensors import LocalTensors
 from lomara.protocol.patches import VersionPatch
 from lomara.protocol.quantization import Quantization
 from lomara.protocol.statistics import StatisticsPlan
@@ -372,6 +373,7 @@ class LeaseTerms(Record):
     quantization: Quantization | None = None
     frozen: FrozenBlob | None = None
     arrays: ArrayShapes | None = None  # For its evaluation leases.
+    local: LocalTensors | None = None
 
 
 class LeaseOrder(Record):

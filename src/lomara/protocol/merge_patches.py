@@ -25,6 +25,8 @@ FIXED_KEYS = (
     "merge_tenants",
     "variance_tensors",
     "frozen_tensors",
+    "local_tensors",
+    "state_from",
     "arrays",
 )
 

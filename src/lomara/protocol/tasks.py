@@ -119,6 +119,9 @@ class TaskSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     sites: SiteSelection | None = None  # Where it trains. None: at every site.
     evaluation_sites: SiteSelection | None = None  # None: as `sites`.
     min_sites: PositiveInt = 1  # The least number of distinct sites in a version.
+    # Patterns like frozen_tensors, of the tensors that each box trains for itself and keeps.
+    local_tensors: tuple[str, ...] = ()
+    state_from: Name | None = None  # The task whose local tensors each box starts from.
     arrays: ArrayShapes = {}  # Those that `evaluate` may return, which are summed.
     # Finish once best_metric has not improved for this many versions.
     early_stopping_versions: Annotated[int, Meta(ge=1, le=1000)] | None = None
@@ -141,6 +144,10 @@ class TaskSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
             )
         self._check_sites()
         self._check_arrays()
+        if self.state_from and not self.local_tensors:
+            raise ValueError("key `state_from`: expected only with local_tensors")
+        if self.local_tensors and self.merge_family:
+            raise ValueError("key `local_tensors`: expected only without merge_family")
         if self.early_stopping_versions and (self.best_metric is None or self.merge_family):
             raise ValueError(
                 "key `early_stopping_versions`: expected only with a best_metric, and without "
@@ -276,6 +283,7 @@ class ModelInfo(Record):
     quantized_size: QuantizedSize | None = None  # With any encoding. None from an earlier release.
     trunk_quantized_size: QuantizedSize | None = None
     frozen: FrozenInfo | None = None  # The sizes, the count and the norm omit those tensors.
+    state_sources: tuple[tuple[str, str], ...] = ()  # As in LocalTensors.
 
 
 class Member(Struct, frozen=True):

@@ -47,8 +47,10 @@ class TrialModel:
         metadata = create_initial_metadata(layout, spec.tensor_order)
         self.frozen_content, self.frozen = b"", None
         self.content: Buffer  # Without the frozen tensors.
-        if spec.frozen_tensors:
-            parts = plan_model_parts(layout, metadata.entries, spec.frozen_tensors)
+        if spec.frozen_tensors or spec.local_tensors:
+            parts = plan_model_parts(
+                layout, metadata.entries, spec.frozen_tensors, spec.local_tensors
+            )
             self.content = b"".join(iterate_file_parts(parts.stored, submitted))
             self.frozen_content = content = b"".join(iterate_file_parts(parts.frozen, submitted))
             sha256 = hashlib.sha256(content).hexdigest()

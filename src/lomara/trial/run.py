@@ -16,6 +16,7 @@ from lomara.protocol import bundles
 from lomara.protocol.box import Grant
 from lomara.protocol.error_advice import list_error_advice
 from lomara.protocol.errors import LomaraError
+from lomara.protocol.local_tensors import LocalTensors
 from lomara.protocol.tasks import (
     BUNDLE_PREFIX,
     STANDARD_SCALARS,
@@ -181,6 +182,7 @@ class Trial:
             tensor_orders=list_tensor_orders([spec]),
             quantization=model.quantization if train else None,
             frozen=model.frozen,
+            local=LocalTensors(spec.local_tensors) if spec.local_tensors else None,
             arrays=None if train else spec.arrays,
         )
 
@@ -228,6 +230,8 @@ class Trial:
         if spec.privacy and len(boxes := self._data_paths) < spec.min_updates:
             factor = spec.min_updates / len(boxes)
             warnings.append(f"the noise is {factor:.3g} times that of a round of min_updates boxes")
+        if spec.state_from:
+            warnings.append("the boxes started from the model's local_tensors, without state_from")
         if spec.merge_family:
             warnings.append("the task trained alone, without its merge_family")
         return warnings

@@ -21,6 +21,7 @@ from lomara.protocol.box import (
     ELASTIC_FEATURE,
     EXTENSION_FEATURE,
     FROZEN_TENSORS_FEATURE,
+    LOCAL_TENSORS_FEATURE,
     QUANTIZED_FEATURE,
     QUEUED_GRANTS_FEATURE,
     TENSOR_ORDER_FEATURE,
@@ -227,6 +228,7 @@ class Policy(_Table):
             min_array_count=self.arrays.min_count,
             features=(
                 ARRAYS_FEATURE,
+                LOCAL_TENSORS_FEATURE,
                 CONFIG_LISTS_FEATURE,
                 CLIPPING_FEATURE,
                 TENSOR_ORDER_FEATURE,

@@ -12,6 +12,8 @@ from msgspec.structs import replace
 from lomara.agent.site.mounts import FileSystem
 from lomara.agent.training.local_work import LIMIT_FILE_NAME
 from lomara.agent.training.messages import (
+    LOCAL_INPUT_FILE_NAME,
+    LOCAL_OUTPUT_FILE_NAME,
     MODEL_FILE_NAME,
     RESIDUAL_FILE_NAME,
     UPDATE_FILE_NAME,
@@ -81,6 +83,9 @@ def send_inputs(request: WorkRequest, exchange_directory: Path) -> WorkRequest:
     if request.train:
         with contextlib.suppress(WorkError):  # It is absent, empty or unreadable.
             _copy_file(Path(request.residual_path), residual_path)
+    local_path = Path(request.lease_directory, LOCAL_INPUT_FILE_NAME)
+    if request.local_tensors and local_path.exists():
+        _copy_file(local_path, exchange_directory / LOCAL_INPUT_FILE_NAME)
     if request.work_bounds:  # The agent keeps writing this file, and never reads it.
         source = Path(request.lease_directory, LIMIT_FILE_NAME)
         try:
@@ -100,13 +105,16 @@ def receive_outputs(request: WorkRequest, exchange_directory: Path) -> None:
         _copy_file(exchange_directory / UPDATE_FILE_NAME, directory / UPDATE_FILE_NAME, max_size)
         if os.path.lexists(residual_path := exchange_directory / RESIDUAL_FILE_NAME):
             _copy_file(residual_path, directory / RESIDUAL_FILE_NAME, max_size, is_durable=True)
+        if request.local_tensors and request.frozen_path:  # That file has their initial values.
+            name, max_size = LOCAL_OUTPUT_FILE_NAME, 2 * Path(request.frozen_path).stat().st_size
+            _copy_file(exchange_directory / name, directory / name, max_size)
     _clear_directory(exchange_directory)
 
 
 def _clear_directory(directory: Path) -> None:
     names = (MODEL_FILE_NAME, UPDATE_FILE_NAME, RESIDUAL_FILE_NAME, _PREVIOUS_RESIDUAL_FILE_NAME)
     try:
-        for name in (*names, LIMIT_FILE_NAME):
+        for name in (*names, LIMIT_FILE_NAME, LOCAL_INPUT_FILE_NAME, LOCAL_OUTPUT_FILE_NAME):
             (directory / name).unlink(missing_ok=True)
     except OSError as error:
         raise WorkError("invalid_result") from error

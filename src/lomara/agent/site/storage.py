@@ -104,6 +104,7 @@ class StateDirectory:
         self.egress_log_path = path / "egress.jsonl"
         self.bundle_directory = path / "bundles"
         self.cache = FileCache(path / "cache")
+        self.local_tensor_directory = path / "local-tensors"
         self._lease_root = path / "leases"
         self.exchange_directory = path / "sandboxes"
         self._residual_root = path / "residuals"
@@ -124,7 +125,7 @@ class StateDirectory:
         """Return what no sandbox may see as a whole."""
         roots = [self._lease_root, self._residual_root, self._tasks.root, self._tasks.record_root]
         roots += [self.bundle_directory, self.exchange_directory, self.log_directory]
-        roots.append(self.cache.root)
+        roots += [self.cache.root, self.local_tensor_directory]
         return [self.identity_directory, *list_log_paths(self.egress_log_path), *roots]
 
     def create_lease_files(self, grant: Grant) -> LeaseFiles:

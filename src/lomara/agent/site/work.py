@@ -14,6 +14,7 @@ from lomara.agent.site.arrays import list_approved_shapes, select_arrays
 from lomara.agent.site.devices import DeviceAllocator
 from lomara.agent.site.failures import LeaseLog
 from lomara.agent.site.frozen import get_frozen_path
+from lomara.agent.site.local_tensors import LocalTensorFiles
 from lomara.agent.site.policy import AFFINITY_SCALAR, TIMINGS_SCALAR, Policy
 from lomara.agent.site.pool import TrainerPool
 from lomara.agent.site.programs import Programs
@@ -106,6 +107,9 @@ class TrainerWork:
         self._files = state.create_lease_files(grant)
         self._residual_path = self._files.residual_path  # The one that the update carries.
         self._model_path = self._files.directory / MODEL_FILE_NAME
+        self._local_files = grant.local and LocalTensorFiles(
+            state.local_tensor_directory, self._files.directory, grant, policy
+        )
         self.version_cache = VersionFiles(state.cache, grant, self._model_path)
         self._cache, self._frozen_path = state.cache, get_frozen_path(state.cache, grant)
         if self._frozen_path is not None:
@@ -141,6 +145,8 @@ class TrainerWork:
         try:
             await self._acquisition
             await self._wait_for_import()
+            if self._local_files:
+                await asyncio.to_thread(self._local_files.prepare_input)
             if not self._grant.train:
                 return WorkResult(metrics=await self._evaluate_model())
             if self._grant.encoding in RESIDUAL_ENCODINGS:
@@ -164,6 +170,8 @@ class TrainerWork:
         if (privacy := self._grant.privacy) is not None:
             result = WorkResult()
             result.update = await asyncio.to_thread(self._clip_update, summary, privacy.clip_norm)
+        if self._local_files and summary.sample_count:
+            await asyncio.to_thread(self._local_files.store_output)
         save_upload(self._files, self._grant, self._policy, result, self._deadline)
         return result
 
@@ -285,6 +293,7 @@ class TrainerWork:
             data_options=dataset.options,
             scalar_names=self._scalar_names,
             array_shapes=grant.arrays or {},
+            local_tensors=grant.local.patterns if grant.local else (),
             encoding=grant.encoding,
             quantization=grant.quantization,
             work_fraction=grant.work_fraction,

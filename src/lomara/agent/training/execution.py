@@ -20,6 +20,8 @@ from lomara.agent.training.frozen import FrozenTensors
 from lomara.agent.training.loading import Trainer, is_forked_child
 from lomara.agent.training.local_work import WorkMeter, attach_meter
 from lomara.agent.training.messages import (
+    LOCAL_INPUT_FILE_NAME,
+    LOCAL_OUTPUT_FILE_NAME,
     MODEL_FILE_NAME,
     EvaluationSummary,
     UpdateSummary,
@@ -40,6 +42,7 @@ from lomara.protocol.tensors import (
     select_member_tensors,
     view_tensors,
 )
+from lomara.protocol.tensors.frozen import select_names
 from lomara.protocol.tensors.normalization import is_statistic
 from lomara.protocol.tensors.positions import TensorOrderError, check_returned_arrays
 from lomara.protocol.values import MAX_SCALAR_MAGNITUDE, NonNegativeInt, get_non_finite_marker
@@ -68,7 +71,6 @@ class Execution:
         self._is_work_fixed = False
         self._directory = Path(request.lease_directory)
         self._base = map_file(self._directory / MODEL_FILE_NAME)
-        self._frozen = FrozenTensors(request.frozen_path)
         self._trunk_names = tuple(
             name
             for name in parse_layout(self._base).tensors
@@ -78,6 +80,12 @@ class Execution:
             member.task: read_task_naming(parse_layout(self._base), member, request)
             for member in request.members
         }
+        local_names: set[str] = set()
+        if request.local_tensors:  # Such a task is never merged.
+            (naming,) = self._namings.values()
+            local_names = select_names(naming, "local_tensors", request.local_tensors)
+        local_path = self._directory / LOCAL_INPUT_FILE_NAME
+        self._frozen = FrozenTensors(request.frozen_path, local_names, local_path)
         self._contexts = {
             member.task: self._create_context(index) for index, member in enumerate(request.members)
         }
@@ -275,6 +283,8 @@ class Execution:
         trained = combine_member_tensors(models, request.members)
         work_fraction = statistics.fmean(self._work_fractions or [1.0])
         digest = write_update(request, self._base, trained, max(counts.values()), work_fraction)
+        if request.local_tensors:
+            self._frozen.write_local_tensors(self._directory / LOCAL_OUTPUT_FILE_NAME)
         return UpdateSummary(
             digest,
             max(counts.values()),

@@ -20,6 +20,8 @@ from lomara.protocol.work import WorkBounds
 MODEL_FILE_NAME = "model.safetensors"
 UPDATE_FILE_NAME = "update.safetensors"
 RESIDUAL_FILE_NAME = "residual.safetensors"
+LOCAL_INPUT_FILE_NAME = "local-input.safetensors"  # Absent: the initial values apply.
+LOCAL_OUTPUT_FILE_NAME = "local-output.safetensors"
 
 
 class WorkRequest(Struct, kw_only=True):
@@ -39,6 +41,7 @@ class WorkRequest(Struct, kw_only=True):
     measure_affinity: bool
     buffer_tensors: tuple[str, ...]
     tensor_orders: TensorOrders = {}
+    local_tensors: tuple[str, ...] = ()  # The task's patterns.
     array_shapes: ArrayShapes = {}  # As the task declares them.
     quantization: Quantization | None = None
     frozen_path: str | None = None  # The tensors for which the model has placeholders.

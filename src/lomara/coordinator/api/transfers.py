@@ -129,7 +129,7 @@ class BlobTransfers:
         """Store the submitted bytes, unless the metadata must record an order or the ties."""
         layout = await asyncio.to_thread(parse_layout, model)
         metadata = await asyncio.to_thread(create_initial_metadata, layout, spec.tensor_order)
-        if spec.frozen_tensors:
+        if spec.frozen_tensors or spec.local_tensors:
             command = await self._store_model_parts(identity, spec, model, metadata.entries)
         elif metadata.entries == layout.metadata:
             command = await self._store_model(identity, spec, model)
@@ -144,7 +144,9 @@ class BlobTransfers:
     ) -> SubmitTask:
         """Store the frozen tensors and the rest as two blobs."""
         layout = parse_layout(model)
-        parts = await asyncio.to_thread(plan_model_parts, layout, metadata, spec.frozen_tensors)
+        parts = await asyncio.to_thread(
+            plan_model_parts, layout, metadata, spec.frozen_tensors, spec.local_tensors
+        )
         async with (
             self._spool_model(_read_file(create_whole_layout(parts), model)) as whole,
             self._spool_model(_read_file(parts.stored, model)) as stored,

@@ -30,6 +30,7 @@ from lomara.core.tasks.frozen import (
     get_frozen_key,
     release_frozen_blob,
 )
+from lomara.core.tasks.local_tensors import list_state_sources
 from lomara.core.tasks.retention import list_versions, release_archives, release_version
 from lomara.core.tasks.sites import apply_site_selection
 from lomara.core.tasks.storage_quotas import check_submission_storage, check_task_storage
@@ -73,6 +74,7 @@ def submit_task(context: Context, command: SubmitTask) -> None:
         )
     check_bundle(state, spec)
     validate_family_member(state, spec, command.info)
+    info = replace(command.info, state_sources=list_state_sources(state, spec))
 
     incumbent = find_joinable_job(state, spec)
     _add_frozen_tensors(context, command)
@@ -93,7 +95,7 @@ def submit_task(context: Context, command: SubmitTask) -> None:
     if incumbent:  # Before the task exists: a lease may have a deleted member of the same name.
         _revoke_leases(context, incumbent)
     task = state.tasks[spec.name] = Task(
-        spec, command.info, "running", "", state.time, [initial_version], id=command.task_id
+        spec, info, "running", "", state.time, [initial_version], id=command.task_id
     )
     task.initial_digest = pulled.digest
     if incumbent:

@@ -19,19 +19,23 @@ from lomara.core.tasks.administration import get_task
 from lomara.core.tasks.bundles import check_bundle
 from lomara.core.tasks.count_limits import check_submission_count
 from lomara.core.tasks.ending import apply_last_version, find_earliest_end
+from lomara.core.tasks.local_tensors import list_state_sources
 from lomara.core.tasks.retention import get_retained_version
 from lomara.core.tasks.sites import apply_site_selection
+from lomara.core.tasks.storage_quotas import check_submission_storage
 from lomara.protocol.api import Parent
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.merge_patches import Patch, apply_change, apply_patch, is_same_spec
 from lomara.protocol.tasks import MOMENT_NAMES, TaskSpec
 
-_FREE_KEYS = ("dataset", "arrays", "weight")  # They are fixed only within one task.
+_FREE_KEYS = ("dataset", "arrays", "weight", "state_from")  # They are fixed only within one task.
 
 
 def create_fork_spec(parent: Task, name: str, changes: Patch) -> TaskSpec:
     """A fork is in no merge family, whose members must start together."""
     spec = replace(parent.spec, name=name, merge_family=None, merge_size=1, merge_tenants=())
+    has_state = spec.local_tensors and changes.get("dataset", spec.dataset) == spec.dataset
+    spec = replace(spec, state_from=parent.spec.name if has_state else None)
     return apply_patch(spec, changes, _FREE_KEYS)
 
 
@@ -68,6 +72,8 @@ def fork_task(context: Context, command: ForkTask) -> None:
     check_bundle(state, spec)
     state_id = _find_optimizer_state(state, parent, source, command)
     info = replace(parent.info, content_digest="", earlier_digests=(), warnings=())
+    info.state_sources = list_state_sources(state, spec)
+    check_submission_storage(state, spec, info, parent.stored_size)
     if budget := parent.info.privacy:
         count = _check_budget(state, parent, spec)
         info.privacy = replace(budget, last_version=count)

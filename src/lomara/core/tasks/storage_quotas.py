@@ -41,7 +41,7 @@ def compute_task_bytes(
         pinned_count = sum(version.is_pinned for version in versions) + added_pin_count
         model_count = max(model_count, *(_count_models(spec, pinned_count) for spec in specs))
     optimizer_bytes = max(_count_optimizer_bytes(spec, task.info) for spec in specs)
-    return model_count * task.stored_size + optimizer_bytes
+    return model_count * (task.stored_size + optimizer_bytes)  # Each version keeps its state.
 
 
 def compute_reserved_bytes(state: ClusterState, tenant: str | None = None) -> Counter[str]:
@@ -83,7 +83,7 @@ def check_storage_growth(state: ClusterState, tenant: str, added_bytes: int) -> 
 def check_submission_storage(
     state: ClusterState, spec: TaskSpec, info: ModelInfo, model_bytes: int
 ) -> None:
-    added_bytes = _count_models(spec, 0) * model_bytes + _count_optimizer_bytes(spec, info)
+    added_bytes = _count_models(spec, 0) * (model_bytes + _count_optimizer_bytes(spec, info))
     frozen = info.frozen
     if frozen and get_frozen_key(spec.tenant, frozen.sha256) not in state.frozen_blob_ids:
         added_bytes += frozen.size

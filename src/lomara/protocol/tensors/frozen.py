@@ -18,7 +18,7 @@ from lomara.protocol.tensors.layout import (
     format_names,
     parse_layout,
 )
-from lomara.protocol.tensors.naming import ORDER_KEY, encode_order, read_naming
+from lomara.protocol.tensors.naming import ORDER_KEY, TensorNaming, encode_order, read_naming
 from lomara.protocol.values import FileInfo
 
 PLACEHOLDER_SHAPE = (0,)
@@ -32,9 +32,22 @@ class ModelParts(NamedTuple):
     frozen: Layout
 
 
-def select_frozen_names(layout: Layout, patterns: Sequence[str]) -> set[str]:
-    """Return the stored names that `frozen_tensors` selects. The last matching pattern decides."""
+def select_frozen_names(
+    layout: Layout, patterns: Sequence[str], local_patterns: Sequence[str] = ()
+) -> set[str]:
+    """Return the stored names that no update has: those of `frozen_tensors` and `local_tensors`."""
+    keys = {"frozen_tensors": list(patterns), "local_tensors": list(local_patterns)}
+    keys = {key: items for key, items in keys.items() if items} or {"frozen_tensors": []}
     naming = read_naming(layout)
+    selected = {name for item in keys.items() for name in select_names(naming, *item)}
+    if not any(x.element_count for name, x in layout.tensors.items() if name not in selected):
+        subject = " with ".join(f"{key}={items}" for key, items in keys.items())
+        raise LomaraError("invalid", f"{subject} selects every tensor: none is left to train")
+    return selected & layout.tensors.keys()
+
+
+def select_names(naming: TensorNaming, key: str, patterns: Sequence[str]) -> set[str]:
+    """Return the names that the patterns of `key` select. The last matching pattern decides."""
     selected: set[str] = set()
     for pattern in patterns:
         matches = {
@@ -43,7 +56,7 @@ def select_frozen_names(layout: Layout, patterns: Sequence[str]) -> set[str]:
         if not matches:
             raise LomaraError(
                 "invalid",
-                f"frozen_tensors pattern {pattern!r} matches no tensor; "
+                f"{key} pattern {pattern!r} matches no tensor; "
                 f"the model has {format_names(naming.names)}",
             )
         is_exception = pattern.startswith(_EXCEPTION_PREFIX)
@@ -52,21 +65,16 @@ def select_frozen_names(layout: Layout, patterns: Sequence[str]) -> set[str]:
         if (name in selected) != (target in selected):
             raise LomaraError(
                 "invalid",
-                f"the model ties {name!r} to {target!r}; make `frozen_tensors` match both names "
+                f"the model ties {name!r} to {target!r}; make `{key}` match both names "
                 "or neither, or untie them",
             )
     if not selected:
         raise LomaraError(
             "invalid",
-            f"frozen_tensors={list(patterns)} selects no tensor; a pattern with `!` only makes "
+            f"{key}={list(patterns)} selects no tensor; a pattern with `!` only makes "
             """an exception to the earlier ones, as in ["*", "!head.*"]""",
         )
-    if not any(x.element_count for name, x in layout.tensors.items() if name not in selected):
-        raise LomaraError(
-            "invalid",
-            f"frozen_tensors={list(patterns)} selects every tensor: none is left to train",
-        )
-    return selected & layout.tensors.keys()
+    return selected
 
 
 def _get_types(layout: Layout) -> dict[str, TensorType]:
@@ -74,11 +82,14 @@ def _get_types(layout: Layout) -> dict[str, TensorType]:
 
 
 def plan_model_parts(
-    layout: Layout, metadata: Mapping[str, str], patterns: Sequence[str]
+    layout: Layout,
+    metadata: Mapping[str, str],
+    patterns: Sequence[str],
+    local_patterns: Sequence[str] = (),
 ) -> ModelParts:
     """Divide a submitted file, whose versions will have `metadata`."""
     layout = Layout(layout.header, layout.tensors, metadata, layout.size)
-    types, names = _get_types(layout), select_frozen_names(layout, patterns)
+    types, names = _get_types(layout), select_frozen_names(layout, patterns, local_patterns)
     if ORDER_KEY not in metadata:  # Both files are canonical, which loses the submitted sequence.
         metadata = {**metadata, **encode_order(read_naming(layout).names, is_declared=False)}
     placeholders = {name: TensorType(types[name].dtype, PLACEHOLDER_SHAPE) for name in names}

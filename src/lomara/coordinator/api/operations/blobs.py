@@ -175,6 +175,8 @@ def review_new_task(
     if obstacle := None if warnings else _find_family_obstacle(call, spec, info, model_bytes):
         warnings.append(obstacle.description)
     warnings += list_withheld_metrics(call, spec)
+    if spec.local_tensors and spec.max_versions == 0 and spec.state_from is None:
+        warnings.append("without `state_from`, every box evaluates the initial local_tensors")
     warnings += describe_misplaced_keys(spec.config)
     warnings += advise_encoding(scheduler, spec, info, model_bytes, cluster)
     outlook = None

@@ -1,0 +1,93 @@
+"""A box's own values of each task's `local_tensors`, and the rules for giving them to another task.
+
+The agent keeps the files, and records their origin in their metadata, so no trainer can change it.
+"""
+
+import shutil
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+
+from lomara.agent.site.policy import Policy, encode_settings
+from lomara.agent.training.messages import LOCAL_INPUT_FILE_NAME, LOCAL_OUTPUT_FILE_NAME
+from lomara.agent.work import WorkError
+from lomara.protocol.box import Grant
+from lomara.protocol.error_advice import LOCAL_TENSORS_FORBIDDEN_ERROR, NO_LOCAL_TENSORS_ERROR
+from lomara.protocol.errors import LomaraError
+from lomara.protocol.tasks import BUNDLE_PREFIX
+from lomara.protocol.tensors import compute_digest, parse_layout, serialize_tensors, view_tensors
+from lomara.protocol.values import Name
+from lomara.runtime.files import map_file, write_file_atomically
+
+_ORIGIN_KEY = "lomara_origin"
+
+
+class _Origin(msgspec.Struct):
+    trainer: str  # As in a Grant.
+    dataset_digest: str  # Of the dataset's path and options.
+    is_private: bool
+    format_version: Literal[1] = 1
+
+
+class LocalTensorFiles:
+    """The files of one lease whose grant has `local`. Every method reads or writes the disk."""
+
+    def __init__(self, root: Path, lease_directory: Path, grant: Grant, policy: Policy) -> None:
+        self._root, self._lease_directory = root, lease_directory
+        self._grant, self._policy = grant, policy
+        self._path = self._get_path(grant.members[0].task, "".join(grant.task_ids))
+        settings = encode_settings(policy.datasets[grant.dataset]).encode()
+        self._origin = _Origin(grant.trainer, compute_digest(settings), grant.privacy is not None)
+
+    def _get_path(self, task: str, task_id: str) -> Path:
+        """Only a lease of the same tenant and dataset finds the file."""
+        key = msgspec.json.encode((self._grant.tenants, self._grant.dataset, task_id))
+        return self._root / f"{msgspec.convert(task, Name)}@{compute_digest(key)}.safetensors"
+
+    def prepare_input(self) -> None:
+        """Give the lease the task's values. Its first lease copies those of its nearest source."""
+        local = self._grant.local
+        assert local is not None
+        if not self._path.exists():
+            paths = (self._get_path(*source) for source in local.sources)
+            if (source_path := next(filter(Path.exists, paths), None)) is None:
+                if local.requires_source:
+                    raise WorkError(NO_LOCAL_TENSORS_ERROR)
+                return
+            self._check_source(_read_origin(source_path))
+            self._store_tensors(source_path)
+        if _read_origin(self._path).is_private and not self._origin.is_private:
+            raise WorkError(LOCAL_TENSORS_FORBIDDEN_ERROR)
+        shutil.copyfile(self._path, self._lease_directory / LOCAL_INPUT_FILE_NAME)
+
+    def _check_source(self, source: _Origin) -> None:
+        """The policy must still allow the code and the data from which the values came."""
+        is_code_allowed = source.trainer in self._policy.trainers
+        if source.trainer.startswith(BUNDLE_PREFIX):
+            is_code_allowed = self._policy.is_bundle_allowed(
+                source.trainer.removeprefix(BUNDLE_PREFIX)
+            )
+        if (
+            not is_code_allowed
+            or source.dataset_digest != self._origin.dataset_digest
+            or (source.is_private and not self._origin.is_private)
+        ):
+            raise WorkError(LOCAL_TENSORS_FORBIDDEN_ERROR)
+
+    def store_output(self) -> None:
+        """Call once the lease's update has passed the box's checks."""
+        try:
+            self._store_tensors(self._lease_directory / LOCAL_OUTPUT_FILE_NAME)
+        except (FileNotFoundError, LomaraError) as error:
+            raise WorkError("invalid_tensors") from error
+
+    def _store_tensors(self, source_path: Path) -> None:
+        metadata = {_ORIGIN_KEY: msgspec.json.encode(self._origin).decode()}
+        content = serialize_tensors(view_tensors(map_file(source_path)), metadata)
+        self._root.mkdir(mode=0o700, exist_ok=True)
+        write_file_atomically(self._path, content, 0o600)
+
+
+def _read_origin(path: Path) -> _Origin:
+    return msgspec.json.decode(parse_layout(map_file(path)).metadata[_ORIGIN_KEY], type=_Origin)

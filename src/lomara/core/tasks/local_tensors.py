@@ -1,0 +1,33 @@
+"""Which earlier tasks' local tensors a task may continue from. Each box checks that again."""
+
+from lomara.core.state import ClusterState, Lease
+from lomara.protocol.errors import LomaraError
+from lomara.protocol.local_tensors import MAX_SOURCE_COUNT, LocalTensors
+from lomara.protocol.tasks import TaskSpec
+
+
+def list_state_sources(state: ClusterState, spec: TaskSpec) -> tuple[tuple[str, str], ...]:
+    """Return ModelInfo.state_sources of a new task, or refuse its `state_from`."""
+    if spec.state_from is None:
+        return ()
+    source = state.tasks.get(spec.state_from)
+    if source is None or source.spec.tenant != spec.tenant:
+        reason = f"tenant {spec.tenant!r} has no such task"
+    elif source.spec.dataset != spec.dataset:
+        reason = f"that task has dataset {source.spec.dataset!r}; expected {spec.dataset!r}"
+    elif not source.spec.local_tensors:
+        reason = "that task has no local_tensors"
+    elif source.spec.privacy and not spec.privacy:
+        reason = "its local tensors have no noise, so only another task with [privacy] may use them"
+    else:
+        return ((spec.state_from, source.id), *source.info.state_sources)[:MAX_SOURCE_COUNT]
+    raise LomaraError("invalid", f"task {spec.name!r}: state_from={spec.state_from!r}: {reason}")
+
+
+def describe_local_tensors(
+    state: ClusterState, lease: Lease, spec: TaskSpec
+) -> LocalTensors | None:
+    if not spec.local_tensors:
+        return None
+    sources = next((task.info.state_sources for task in state.find_tasks(lease.task_keys)), ())
+    return LocalTensors(spec.local_tensors, sources, bool(sources) and spec.max_versions == 0)
