@@ -30,6 +30,7 @@ LAYERS = (
     "consensus",
     "client",
     "trainer",
+    "nvflare",
     "agent",
     "aggregator",
     "gateway",
@@ -137,7 +138,9 @@ def test_servers_start_without_importing_the_migration() -> None:
 
 
 def test_every_imported_package_is_declared() -> None:
-    declared = find_modules("base", "server", "s3", "torch", "flower", "tensorboard", "mlflow")
+    declared = find_modules(
+        "base", "server", "s3", "torch", "flower", "tensorboard", "mlflow", "nvflare"
+    )
     declared |= {"lomara", "botocore"}  # boto3 pins botocore, and raises its exceptions.
 
     imported = {name.partition(".")[0] for _, name in list_imports()}

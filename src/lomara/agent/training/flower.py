@@ -3,9 +3,13 @@
 It sends the messages of Flower's FedAvg strategy. Arrays are in the order of the submitted model.
 """
 
+import hashlib
 import secrets
 import time
+import tomllib
+import uuid
 from collections.abc import Mapping
+from pathlib import Path
 from typing import Any, Self, cast
 
 import msgspec
@@ -35,7 +39,8 @@ from flwr.common import (
     ndarrays_to_parameters,
     parameters_to_ndarrays,
 )
-from flwr.common.constant import ErrorCode
+from flwr.common.config import flatten_dict
+from flwr.common.constant import SUPERLINK_NODE_ID, ErrorCode
 from flwr.common.serde import recorddict_from_proto, recorddict_to_proto
 from flwr.compat.common import recorddict_compat
 from flwr.proto.recorddict_pb2 import RecordDict as RecordDictProto
@@ -64,14 +69,24 @@ def adapt_flower_client(target: object) -> object:
     return target
 
 
+class _App:
+    def __init__(self, app: ClientApp, has_group_id: bool) -> None:
+        self.function = app
+        self.has_group_id = has_group_id  # Only the strategies of flwr.server set it.
+        path = Path("pyproject.toml")
+        tools = tomllib.loads(path.read_text()).get("tool", {}) if path.exists() else {}
+        self.default_config = flatten_dict(tools.get("flwr", {}).get("app", {}).get("config"))
+
+
 class _PositionalTrainer:
     """For an app made from `client_fn`."""
 
     def __init__(self, app: ClientApp) -> None:
-        self._app = app
+        self._app = _App(app, has_group_id=True)
 
     def train(self, model: Model, context: TaskContext) -> TrainResult:
-        instruction = FitIns(ndarrays_to_parameters(_list_arrays(model)), _get_config(context))
+        config = _get_config(MessageType.TRAIN, context)
+        instruction = FitIns(ndarrays_to_parameters(_list_arrays(model)), config)
         content = recorddict_compat.fitins_to_recorddict(instruction, keep_input=False)
         reply, state = _call_app(self._app, MessageType.TRAIN, content, context)
         _save_state(state, context)
@@ -82,7 +97,8 @@ class _PositionalTrainer:
         return TrainResult(trained, result.num_examples, _select_numbers(result.metrics))
 
     def evaluate(self, model: Model, context: TaskContext) -> EvaluationResult | None:
-        instruction = EvaluateIns(ndarrays_to_parameters(_list_arrays(model)), _get_config(context))
+        config = _get_config(MessageType.EVALUATE, context)
+        instruction = EvaluateIns(ndarrays_to_parameters(_list_arrays(model)), config)
         content = recorddict_compat.evaluateins_to_recorddict(instruction, keep_input=False)
         reply, state = _call_app(self._app, MessageType.EVALUATE, content, context)
         _save_state(state, context)
@@ -97,7 +113,7 @@ class _RecordTrainer:
     """For an app with `@app.train()` and, optionally, `@app.evaluate()`."""
 
     def __init__(self, app: ClientApp) -> None:
-        self._app = app
+        self._app = _App(app, has_group_id=False)
 
     def train(self, model: Model, context: TaskContext) -> TrainResult:
         reply, state = self._send_model(MessageType.TRAIN, model, context)
@@ -112,7 +128,7 @@ class _RecordTrainer:
         return TrainResult(trained, *self._read_metrics(reply))
 
     def evaluate(self, model: Model, context: TaskContext) -> EvaluationResult | None:
-        if f"{MessageType.EVALUATE}.default" not in self._app._registered_funcs:
+        if f"{MessageType.EVALUATE}.default" not in self._app.function._registered_funcs:
             return None
         reply, state = self._send_model(MessageType.EVALUATE, model, context)
         _save_state(state, context)
@@ -121,7 +137,7 @@ class _RecordTrainer:
     def _send_model(
         self, message_type: str, model: Model, context: TaskContext
     ) -> tuple[RecordDict, bytes]:
-        config = _create_config_record(context)
+        config = _create_config_record(message_type, context)
         record_type = _ModelRecord if model.is_ordered else _UnorderedRecord
         content = RecordDict({"arrays": record_type(model), "config": config})
         try:
@@ -190,48 +206,54 @@ def _save_state(state: bytes, context: TaskContext) -> None:
 
 
 def _call_app(
-    app: ClientApp, message_type: str, content: RecordDict, context: TaskContext
+    app: _App, message_type: str, content: RecordDict, context: TaskContext
 ) -> tuple[RecordDict, bytes]:
     """Return the reply's content, and the app's next state for _save_state."""
     node_id = _load_node_id(context)
     data_path = {} if context.data_path is None else {"data-path": str(context.data_path)}
+    run_id = int.from_bytes(hashlib.sha256(context.task.encode()).digest()[:8])
     flower_context = Context(
-        run_id=1,
+        run_id=run_id,
         node_id=node_id,
         node_config=cast(UserConfig, data_path | context.data_options),
         state=recorddict_from_proto(RecordDictProto.FromString(_load_state(context))),
-        run_config=cast(UserConfig, dict(context.config)),
+        run_config=cast(UserConfig, {**app.default_config, **context.config}),
     )
     metadata = Metadata(
-        run_id=1,
-        message_id="",
-        src_node_id=0,
+        run_id=run_id,
+        message_id=uuid.uuid4().hex,
+        src_node_id=SUPERLINK_NODE_ID,
         dst_node_id=node_id,
         reply_to_message_id="",
-        group_id=str(context.base_version + 1),
+        group_id=str(_get_round(message_type, context)) if app.has_group_id else "",
         created_at=time.time(),
         ttl=DEFAULT_TTL,
         message_type=message_type,
     )
     # The public constructor works only inside a ServerApp.
     message = Message(content=content, metadata=metadata)  # type: ignore[call-overload]
-    reply = app(message, flower_context)
+    reply = app.function(message, flower_context)
     if reply.has_error():
         raise _ReplyError(reply.error)
     return reply.content, recorddict_to_proto(flower_context.state).SerializeToString()
 
 
-def _get_config(context: TaskContext) -> Config:
+def _get_round(message_type: str, context: TaskContext) -> int:
+    """Flower's round N trains version N - 1, and then evaluates version N."""
+    return context.base_version + (message_type == MessageType.TRAIN)
+
+
+def _get_config(message_type: str, context: TaskContext) -> Config:
     """A NumPyClient's config has only scalars, so an array arrives as JSON."""
-    config: Config = {"server-round": context.base_version + 1}
+    config: Config = {"server-round": _get_round(message_type, context)}
     for key, value in context.config.items():
         config[key] = msgspec.json.encode(value).decode() if isinstance(value, list) else value
     return config
 
 
-def _create_config_record(context: TaskContext) -> ConfigRecord:
+def _create_config_record(message_type: str, context: TaskContext) -> ConfigRecord:
     """A record's array is flat and has one type. Any other stays JSON."""
-    record = ConfigRecord({**_get_config(context)})
+    record = ConfigRecord({**_get_config(message_type, context)})
     for key, value in context.config.items():
         if isinstance(value, list):
             types, items = set(map(type, value)), cast(list[float], value)
