@@ -46,7 +46,8 @@ def test_task_at_max_leases_keeps_its_share_only_with_bounds():
     elastic, fractions = run_workload(create_synchronous_workload("0.8-1.6", **keys))
 
     assert nominal.worst_share < 0.9 <= elastic.worst_useful_share
-    assert nominal_fractions == []
+    assert (nominal_fractions, nominal.mean_work_fraction) == ([], None)
+    assert elastic.mean_work_fraction == pytest.approx(sum(fractions) / len(fractions))
     assert min(fractions) >= 0.8 - 1e-6
     assert 1.3 < max(fractions) <= 1.6 + 1e-3
     assert list_broken_promises(elastic) == []

@@ -33,6 +33,7 @@ _METRIC_LEGENDS = {
     "first_download_mb_per_second": "their part in each box's first lease of a task",
     "upload_fraction": "an update's bytes, over its float32 size",
     "download_fraction": "the same of the later downloads, for each update",
+    "mean_work_fraction": "elastic leases were used; their local work, over the nominal amount",
     "central_ingress_mb_per_second": "into the consortium's own nodes",
     "central_egress_mb_per_second": "out of them",
     "cpu_seconds_per_gb": "the servers' CPU time again, over the updates' bytes",
@@ -148,6 +149,7 @@ def _format_metrics(report: Report) -> dict[str, str]:
         "first_download_mb_per_second": _format_number(report.first_download_mb_per_second, ",.2f"),
         "upload_fraction": _format_number(report.upload_fraction, ".4f"),
         "download_fraction": _format_number(report.download_fraction, ".4f"),
+        "mean_work_fraction": _format_number(report.mean_work_fraction, ".2f"),
         "central_ingress_mb_per_second": _format_traffic(
             report.central_ingress_mb_per_second, report.box_upload_mb_per_second
         ),

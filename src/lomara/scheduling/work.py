@@ -155,10 +155,11 @@ def create_remainder(box: BoxState, held: HeldLease, now: float) -> Work:
         job.get_upload_megabits(lease.box) * lease.train,
     )
     fixed_seconds, optional_seconds = total_seconds - run_seconds, 0.0
-    if fixed_seconds > 0 and held.is_adjustable:  # A review can withdraw any work beyond nominal.
+    if fixed_seconds > 0 and lease.work_bounds and held.is_adjustable:
+        # A review can withdraw any work beyond the nominal amount, and the box omits more if late.
         total_seconds = min(total_seconds, estimate_fixed_seconds(box, job, 1.0))
         fixed_seconds = max(total_seconds - run_seconds, 0.0)
-        min_seconds = estimate_fixed_seconds(box, job, job.job.spec.min_work_fraction)
+        min_seconds = estimate_fixed_seconds(box, job, lease.work_bounds.min_fraction)
         optional_seconds = min(max(total_seconds - min_seconds, 0.0), fixed_seconds)
     if fixed_seconds < 0:  # A lease that is overdue is taken to need as long again.
         start = max(total_seconds, held.restart_seconds)

@@ -110,6 +110,7 @@ class Report(Struct, kw_only=True):
     # The bytes for each update, over update_mb. The second omits the first downloads.
     upload_fraction: float | None = None
     download_fraction: float | None = None
+    mean_work_fraction: float | None = None  # Of the elastic leases that reported their work.
     central_ingress_mb_per_second: float | None = None
     central_egress_mb_per_second: float | None = None
     cpu_ms_per_update: float | None = None
@@ -204,6 +205,7 @@ def create_report(
         first_download_mb_per_second=_compute_mb_rate(traffic.first_download_mb * 1e6, duration),
         upload_fraction=traffic.upload_fraction,
         download_fraction=traffic.download_fraction,
+        mean_work_fraction=_compute_mean_work(run),
         central_ingress_mb_per_second=_compute_mb_rate(run.end.central_ingress_bytes, duration),
         central_egress_mb_per_second=_compute_mb_rate(run.end.central_egress_bytes, duration),
         cpu_seconds_per_gb=_compute_cpu_per_gb(usage, published_mb),
@@ -243,6 +245,11 @@ def compute_percentiles(values: list[float]) -> Percentiles | None:
 def _list_qualities(run: Run, task: str) -> list[float]:
     qualities = [run.tasks[task].quality, *(v.quality for v in run.versions if v.task == task)]
     return [quality for quality in qualities if quality is not None]
+
+
+def _compute_mean_work(run: Run) -> float | None:
+    fractions = [lease.work_fraction for lease in run.leases.values() if lease.work_fraction]
+    return sum(fractions) / len(fractions) if fractions else None
 
 
 def _find_least(values: Iterable[float | None]) -> float | None:
