@@ -35,6 +35,12 @@ We expected the review of evaluation panels, which had been 30% of an earlier pr
 
 The gains of these changes were not isolated. Each cell still solves its own linear program, which was 30% of the first tick.
 
+1,000 submissions took 17.0 and 18.7 s into 12,000 boxes, and 18.3 s into 40,000, on four busy cores. They had taken 23 to 34 s on an idle machine.
+
+**The first fill is still slow.** With 40,000 boxes and 140 submissions, three alternating runs of `d4a430c2` filled 95% of the slots in 9.1, 8.2 and 7.5 s, and this code in 14.3,
+14.6 and 13.8 s. The submissions took 22.4, 17.3 and 18.7 s against 3.9, 4.0 and 3.3 s. So the old leader gave the fleet to the first tasks while the others waited, and this one
+takes the submissions first. We had hoped that cheaper submissions would close the gap, and they did not. Letting idle slots precede writes was not tried.
+
 ## The ceiling of eight cells
 
 [Performance](../docs/performance.md#cells) has the figures. The earlier 13,216 leases a second were bound by demand, and we guessed that saturated
@@ -62,6 +68,9 @@ The recount of a sealed round first excluded every outlier, and failed on migrat
 
 `lomara bench workload national --cells 8 --fleet-scale 0.005 --size-scale 0.001 --time-scale 3` runs 51 server processes, which lost their quorum on three cores while idle.
 The 1,000 sites took 0.1 s each to assign, so 16 requests now run at once.
+
+On a machine at a load average of up to 95 it ran to the end, recomputed 1,603 versions, and kept every promise but the share: 34 of 200 tasks missed it, the worst with 0.825.
+The cause was not examined. A task there has about two slots in each cell, and 29% of the leases were suspended.
 
 Its drain took 630 s of workload time, in which idle boxes kept suspended leases. Pausing 200 tasks takes seconds, and meanwhile a draining simulated box applied
 a grant's suspensions but ignored the grant, whose slot the leader then counted as used until its deadline. Such a box now releases the grant.
