@@ -10,7 +10,6 @@ The testers, all models, had no time for these. None was repeated with a control
 - Boxes behind a revoked gateway are briefly listed as online.
 - With round trips of 3.2 s between all aggregators, nothing is published. A cut-off site's first election takes 34 to 54 s.
 - Tracebacks: uvloop's "handler is closed" during upgrades from `d384105`, a `RuntimeError` of a gateway that was stopped during a fetch, and "Fatal error on SSL protocol" under overload.
-- A short complete upload that its worker has lost can starve, if its box has no idle uplink for the repetition.
 - With rounds shorter than their leases, a `min_sum_size` site lost 10 of 34 unacknowledged updates on one cell, and 22 of 36 on two.
 - When a stopped agent continued, its revoked lease overlapped the replacement by 0.3 s, one over `max_leases`. Another lease started at a paused site, and was revoked within 1 ms.
 - After `cluster replace` and `cluster add`, a coordinator did not vote within 90 s, in one loaded run of `test_destroyed_node_is_replaced_and_an_aggregator_comes_and_goes`. 25 repetitions passed, and the logs were not kept.
@@ -30,7 +29,7 @@ The testers, all models, had no time for these. None was repeated with a control
 - Reproduced on real processes, also on 92ef98a, and unchanged:
   - A sandboxed trainer without `network` can bind `127.0.0.1`, but not `localhost` or its host name. The sandbox has no `/etc/hosts`, and promises no network.
   - `task status` of d384105 fails on a task with `best_metric` or `privacy`, and names the key, as in 7.53. It works on a task without later keys, and so does `task list` beside them.
-- Reproduced and fixed: `submit_tasks(zip(...))` (7.359).
+- Reproduced and fixed: `submit_tasks(zip(...))` (7.359), and a [repeated upload that starved](inline-leases.md#a-repetition-that-starved).
 - Reproduced, but no promise covers them: a pulled `Model` cannot be pickled, though its `to_numpy()` can. A first enrolment without a quorum exits; its error names the cause, and needlessly advises a proxy.
 - Documented in `docs/deployment.md`, and not run: a task cannot continue from a backup that lacks its latest model.
 

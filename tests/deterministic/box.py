@@ -1,14 +1,18 @@
 """A box that follows the protocol and checks its own capacity."""
 
 import asyncio
+from collections import Counter
 from dataclasses import dataclass
+from typing import NamedTuple
 
 from deterministic.environment import Machine, Socket
 from lomara.protocol.box import (
+    INLINE_FEATURE,
     MAX_QUEUED_SECONDS,
     QUEUED_GRANTS_FEATURE,
     Evaluation,
     Hello,
+    NoAnswer,
     Receipt,
     Rejection,
     Release,
@@ -24,6 +28,12 @@ class RunningLease:
     tasks: list[str]
     task: asyncio.Task
     uplink_mbps: float  # 0 while it is suspended.
+
+
+class InlineUpload(NamedTuple):
+    box: "Box"
+    terms: LeaseTerms
+    order: LeaseOrder
 
 
 class Box:
@@ -42,6 +52,9 @@ class Box:
         self.seen = set()
         self.suspension_count = 0
         self.socket = None
+        self._home_worker = None
+        self._inline_uploads = {}  # Those that it has not repeated, by lease ID. They are on disk.
+        self.inline_counts = Counter()
 
     def send(self, message):
         if self.socket:
@@ -62,6 +75,7 @@ class Box:
             worker = generator.choice(self.cluster.list_workers(self))
             self.socket, other_end = Socket.create_pair(generator, self.machine, worker.machine)
             worker.accept_box(other_end)
+            self._home_worker = worker.info.name
             self.send(
                 Hello(
                     1, self.name, self.site, self.capacity, [*self.running], sorted(self.uploaded)
@@ -85,6 +99,10 @@ class Box:
                     is_welcomed = True
                     for lease_id in revoked:
                         self._stop(lease_id)
+                    for lease_id in list(self._inline_uploads):
+                        self._repeat_inline_upload(lease_id)
+                case NoAnswer(lease_id, is_discarded=True):
+                    self._repeat_inline_upload(lease_id)
                 case (LeaseTerms() as terms, LeaseOrder() as order) if is_welcomed:
                     self._set_slices(order.slices or {})
                     if order.follows:
@@ -183,9 +201,11 @@ class Box:
             return
         self.uploaded.add(lease_id)
         self.released_ids.add(lease_id)
+        is_inline = self._send_inline_upload(terms, order)
         self.send(Release(lease_id, "uploaded"))
         self._start_successor(lease_id)
-        self.cluster.workers[order.upload_worker].accept_upload(self, terms, order)
+        if not is_inline:
+            self.cluster.workers[order.upload_worker].accept_upload(self, terms, order)
         # Duplicates go to other workers, at any time before or after the receipt.
         while self.may_resend and generator.random() < 0.2:
             await asyncio.sleep(generator.choice((0, 0.05, 2)))
@@ -194,6 +214,23 @@ class Box:
             await asyncio.sleep(generator.uniform(0, 4))
             if lease_id in self.uploaded:
                 self.send(Resolve(lease_id))
+
+    def _send_inline_upload(self, terms, order):
+        """It shares the fate of the control connection, and nothing confirms its arrival."""
+        if not (INLINE_FEATURE in self.capacity.features and self.may_resend):
+            return False
+        if order.upload_worker != self._home_worker:
+            return False
+        self._inline_uploads[order.lease] = upload = InlineUpload(self, terms, order)
+        self.inline_counts["sent"] += 1
+        self.send(upload)
+        return True
+
+    def _repeat_inline_upload(self, lease_id):
+        upload = self._inline_uploads.pop(lease_id, None)
+        if upload and lease_id in self.uploaded:
+            self.inline_counts["repeated"] += 1
+            self.cluster.generator.choice(self.cluster.list_workers(self)).accept_upload(*upload)
 
     def record_answer(self, answer):
         self.uploaded.discard(answer.lease)

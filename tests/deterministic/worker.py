@@ -8,12 +8,13 @@ from types import SimpleNamespace
 
 import msgspec
 
+from deterministic.box import InlineUpload
 from deterministic.environment import Socket, draw_delay
 from lomara.aggregator.commit import SumCommitter
 from lomara.aggregator.preparation import PreparedRounds
 from lomara.coordinator.links.handler import serve_link
 from lomara.protocol import link
-from lomara.protocol.box import Heartbeat, SetSlices
+from lomara.protocol.box import Heartbeat, NoAnswer, SetSlices
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.values import Blob
 
@@ -148,7 +149,12 @@ class Worker:
         self._boxes[hello.box], self._box_sites[hello.box] = (connection, socket), hello.site
         self._report(link.BoxJoined(connection, hello))
         while (message := await socket.receive()) is not None:
-            self._report(link.BoxSent(message))
+            if not isinstance(message, InlineUpload):
+                self._report(link.BoxSent(message))
+            elif self._link is None or self.cluster.generator.random() < 0.1:
+                socket.send(NoAnswer(message.order.lease, is_discarded=True))
+            else:
+                self.accept_upload(*message)
         self._report(link.BoxLeft(hello.box, connection, 0.0))
 
     def close_boxes(self):

@@ -201,6 +201,11 @@ FACTORS = {
         "unforked": Feature(lambda record: "fork" not in record.tasks),
         "forked": Feature(lambda record: len(record.tasks["fork"].versions) > 1, fork_version=6),
     },
+    "transfers": {
+        # Gateways serve no statistics.
+        "inline": Feature(lambda record: bool(record.inline_upload_count or record.gateway_sums)),
+        "requests": Feature(lambda record: not record.inline_upload_count, declares_inline=False),
+    },
     "sample_limit": {
         "uncapped": Feature(require_effect("max_sample_count", 50)),
         "capped": Feature(require_effect("max_sample_count", 1000), keys={"max_sample_count": 50}),

@@ -39,6 +39,7 @@ class RunRecord:
     acknowledged_leases: set[str]  # From the agents' logs.
     gateway_sums: list[set[str]]  # The boxes of each, from the gateways' egress logs.
     site_cells: dict[str, int]  # At the end.
+    inline_upload_count: int  # On the live workers of the cluster's own nodes.
 
     # By box: the received and the trained value of the local tensor in each lease, in order.
     local_values: dict[str, list[tuple[str, list[float], list[float]]]] = field(

@@ -1,5 +1,6 @@
 """Runs one case on real nodes, gateways and agents, through the SDK."""
 
+import asyncio
 import contextlib
 import json
 import time
@@ -26,6 +27,7 @@ from differential.workload import (
     create_generator,
     create_model,
 )
+from lomara.aggregator.statistics import fetch_statistics
 from lomara.client import Client, TaskSpec
 from lomara.deployment.local import LocalCluster
 
@@ -48,6 +50,7 @@ class Case:
     has_held_out_site: bool = False
     has_local_tensors: bool = False  # Unless its tasks are merged, which refuses them.
     fork_version: int | None = None  # Of the first task, which is forked once it has finished.
+    declares_inline: bool = True
     node_count: int = 3
     cell_count: int = 1
     gateway_policies: dict[str, Json] = field(default_factory=dict)  # By site.
@@ -103,7 +106,7 @@ def run_case(case: Case, directory: Path) -> RunRecord:
             token = client.admin.create_site_token(site).token
             for box in boxes:
                 path = _write_box_policy(directory / box, marker_directory)
-                stack.enter_context(run_agent(path, token))
+                stack.enter_context(run_agent(path, token, declares_inline=case.declares_inline))
         box_count = sum(map(len, sites.values()))
         wait_until(lambda: client.get_status().online_box_count == box_count)
 
@@ -124,6 +127,7 @@ def run_case(case: Case, directory: Path) -> RunRecord:
                 path.name: list(map(json.loads, path.read_text().splitlines()))
                 for path in marker_directory.glob("local-*")
             },
+            inline_upload_count=_count_inline_uploads(client),
         )
 
 
@@ -196,6 +200,12 @@ def _read_task(spec: Json, client: Client) -> TaskRecord:
         versions.append(VersionRecord(*msgspec.to_builtins([info, manifest]), tensors, arrays))
     pending_leases = list(client.list_pending_leases(task).leases)
     return TaskRecord(spec, versions, pending_leases, client.get_version(task, "best").number)
+
+
+def _count_inline_uploads(client: Client) -> int:
+    addresses = [worker.control_address for worker in client.get_status().workers]
+    statistics = asyncio.run(fetch_statistics(addresses, client.profile))
+    return sum(worker.inline_upload_count for worker in statistics.values())
 
 
 def _read_receipts(directory: Path) -> list[str]:

@@ -51,7 +51,7 @@ class ScriptedBox:
     async def join(self, node_index: int = 0) -> None:
         await self.open_socket(node_index)
         await self.send(control.Hello(1, self.name, "site", self.capacity, [], []))
-        await self.receive(control.Welcome)
+        self.welcome = await self.receive(control.Welcome)
         self.tasks.append(asyncio.create_task(self._send_heartbeats()))
         self.grant = await self.receive(control.Grant)
 

@@ -145,6 +145,9 @@ class ScriptedWorker:
         self.open_connection_count += 1
         try:
             async for frame in socket:
+                if isinstance(frame.data, bytes):
+                    self._receive_binary(frame.data)
+                    continue
                 self.received_bytes += frame.data.encode()
                 message = msgspec.json.decode(frame.data, type=BoxMessage)
                 if not isinstance(message, Heartbeat):
@@ -154,6 +157,9 @@ class ScriptedWorker:
         finally:
             self.open_connection_count -= 1
         return socket
+
+    def _receive_binary(self, payload: bytes) -> None:
+        raise AssertionError("this worker accepts neither channels nor inline uploads")
 
     async def _serve_bulk(self, connection: Connection, request: AnyRequest) -> None:
         self.received_bytes += msgspec.json.encode(request)

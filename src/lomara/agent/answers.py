@@ -58,6 +58,10 @@ class UnansweredUpdates:
         if self._is_running:
             self._start_waiter(lease_id, lease)
 
+    def attach_lease(self, lease: Lease) -> None:
+        """Let list_leases return the repetition of an earlier process's update."""
+        self._updates[lease.grant.lease].lease = lease
+
     def start_waiters(self) -> None:
         self._is_running = True
         for lease_id in self._updates:

@@ -139,10 +139,25 @@ class Box:
     def restore_upload(self, upload: RestoredUpload) -> None:
         """Before `run`. No byte of it is sent until the leader has confirmed its lease."""
         if upload.is_sent:
-            query_worker = partial(self._query_worker, upload)
+            query_worker = partial(self._recover_answer, upload)
             self._unanswered.add_update(upload.grant.lease, upload.work.close, None, query_worker)
         else:
             self._restored[upload.grant.lease] = upload
+
+    async def _recover_answer(self, upload: RestoredUpload) -> Receipt | Rejection | None:
+        """An inline upload can have ended with its process, before it reached the worker."""
+        answer = await self._query_worker(upload)
+        if answer is not None or not (upload.is_sent_inline and upload.is_allowed()):
+            return answer
+        lease = Lease(
+            upload.grant, self.capacity.uplink_mbps, self._context, lambda _: None, upload
+        )
+        self._unanswered.attach_lease(lease)
+        try:
+            await asyncio.wait([lease.task])
+        finally:
+            lease.stop("vanished")
+        return await lease.wait_for_answer()
 
     async def _query_worker(self, upload: RestoredUpload) -> Receipt | Rejection | None:
         await self.connected.wait()

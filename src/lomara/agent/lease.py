@@ -106,6 +106,8 @@ class Lease:
         self.error_type: str | None = None
         self.work: Work | None = restored.work if restored else None
         self.is_restored = restored is not None  # So a worker may have all of its update.
+        # An earlier process has released it, so it has no slice and only repeats its update.
+        self._is_repetition = restored is not None and restored.is_sent
         self.is_upload_saved = self.is_restored  # The next process can resume it.
         self.cached_download: ModelDownload | None = None  # None: the box has no cache for it.
         self._upload: tuple[Upload, Update, CompletedUpload] | None = None
@@ -235,7 +237,7 @@ class Lease:
     async def _resend_update(
         self, request: Upload, update: Update, failed_address: str
     ) -> CompletedUpload:
-        """The lease's slice has been released, so this uses only the uplink that is idle."""
+        """The lease's slice has been released, so this mainly uses the uplink that is idle."""
         context, link = self._context, self._context.uplink
         if context.has_min_sum_size:
             raise LomaraError("forbidden", "min_sum_size forbids sending an update again")
@@ -249,7 +251,7 @@ class Lease:
         try:
             async with asyncio.timeout(None) as self._resend_timeout:
                 with Pacer(link, 0.0, update.size, self._deadline, context.clock) as pacer:
-                    pacer.start_recovery()
+                    pacer.start_repetition()
                     self._upload_pacer = pacer
                     pacer.record_failure(update.size)
                     self._outages.record_failure(pacer, 0.0)
@@ -465,6 +467,10 @@ class Lease:
             request.work_fraction = update.work_fraction or 1.0
             self.done_fraction, self.is_work_fixed = update.work_fraction, update.is_work_fixed
             context.update_sizes.record_size(grant, size)
+        if self._is_repetition:
+            upload = await self._resend_update(request, update, self._saved_address)
+            self._upload = (request, update, upload)
+            return
         context.host.record_upload_start(grant, update)
         self._upload_pacer = pacer = Pacer(
             context.uplink,
@@ -487,8 +493,8 @@ class Lease:
 
         try:
             with pacer:
-                upload = await self._upload_inline(request, update, pacer)
-                upload = upload or await context.transfers.upload(
+                inline_upload = await self._upload_inline(request, update, pacer)
+                upload = inline_upload or await context.transfers.upload(
                     self._get_bulk_addresses,
                     request,
                     update.body,
@@ -509,7 +515,7 @@ class Lease:
         if self.is_body_sent:
             self._upload = (request, update, upload)
             if update.record is not None:
-                update.record.mark_sent()
+                update.record.mark_sent(is_inline=inline_upload is not None)
             return
         answer = await upload.wait_for_answer()  # The worker answered before the body.
         raise WorkError(answer.code if isinstance(answer, Rejection) else "conflict")

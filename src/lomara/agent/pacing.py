@@ -13,6 +13,8 @@ _MAX_CHUNK_BYTES = 1 << 20
 _MAX_CREDIT_SECONDS = 0.25
 # A transfer that its rate carries in these real seconds may be sent in one write.
 _MAX_BURST_SECONDS = 0.25
+# The part of a link that the repetition of a complete upload gets even if none is idle.
+_MIN_REPETITION_FRACTION = 0.1
 _MIN_SLEEP_SECONDS = 0.001  # The resolution of the event loop's timers.
 # A transfer is abandoned after _SLOW_WINDOW_LIMIT consecutive windows whose measured rate is under
 # its limit, and needs _SLOW_MARGIN times the remaining time. One stall spans a single window.
@@ -51,7 +53,10 @@ class Link:
         limits = [pacer.slice_mbps for pacer in self.pacers]
         if recovering_count := sum([pacer.is_recovering for pacer in self.pacers]):
             idle_mbps = max(0.0, self._mbps - sum(limits)) / recovering_count
-            limits = [pacer.slice_mbps + idle_mbps * pacer.is_recovering for pacer in self.pacers]
+            limits = [
+                max(pacer.min_mbps, pacer.slice_mbps + idle_mbps * pacer.is_recovering)
+                for pacer in self.pacers
+            ]
         elif self.borrowable_mbps:
             is_fixed = [pacer.is_fixed for pacer in self.pacers]
             limits = divide_uplink(self.borrowable_mbps, limits, is_fixed)
@@ -87,6 +92,7 @@ class Pacer:
         self.is_fixed = is_fixed  # It never borrows.
         self.lease = lease
         self.is_recovering = False
+        self.min_mbps = 0.0  # While it is recovering.
         self._link = link
         self._size = size
         self.deadline = deadline
@@ -117,6 +123,16 @@ class Pacer:
         self.is_recovering = True
         self._max_rate = max(self._max_rate, self._link.mbps * self._bytes_per_megabit)
         self._link.update_rates()
+
+    def start_repetition(self) -> None:
+        """Like start_recovery, for a transfer without a slice.
+
+        Other uploads may leave nothing idle, so it slows them if that lets it meet its deadline.
+        """
+        min_mbps = _MIN_REPETITION_FRACTION * self._link.mbps
+        if self._size <= min_mbps * self._bytes_per_megabit * (self.deadline - time.monotonic()):
+            self.min_mbps = min_mbps
+        self.start_recovery()
 
     def set_offset(self, offset: int) -> None:
         """The transfer resumes at `offset`, so the bytes that were moved after it are lost."""

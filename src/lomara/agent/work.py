@@ -36,7 +36,8 @@ class UploadRecord(Protocol):
     def save_address(self, address: str) -> None:
         """Called before a worker is sent any byte. It is durable when this returns."""
 
-    def mark_sent(self) -> None: ...
+    def mark_sent(self, is_inline: bool) -> None:
+        """Called before the lease is released as uploaded."""
 
 
 @dataclass(slots=True)
@@ -103,6 +104,7 @@ class RestoredUpload:
     deadline_wall_time: float
     is_sent: bool  # Its last byte had left.
     is_allowed: Callable[[], bool]  # Whether the local policy says the same about it as then.
+    is_sent_inline: bool = False  # No worker has confirmed its arrival.
 
 
 class VersionCache(Protocol):

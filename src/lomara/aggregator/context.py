@@ -15,6 +15,7 @@ from lomara.config import NodeConfig
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.link import Directory, LeaseOrder, Report
 from lomara.protocol.tensors import Layout, parse_layout
+from lomara.protocol.tensors.layout import get_header_size
 from lomara.protocol.values import Blob
 from lomara.runtime.concurrency import BackgroundTasks, ThreadPool
 from lomara.storage.buffers import BufferPool
@@ -30,6 +31,9 @@ AGGREGATION_MEMORY_SHARE = 0.5  # While it is in use, the uploads and the cache 
 THREADS_PER_OPERATION = 2
 COMPUTE_THREAD_COUNT = 3
 _LAYOUT_COUNT = 1024
+# A header up to this size is parsed on the event loop. A thread would cost more, and every update
+# that arrived meanwhile would start another.
+_MAX_LOOP_HEADER_BYTES = 16 * 1024
 
 
 class IngestContext(ABC):
@@ -85,6 +89,8 @@ class IngestContext(ABC):
     async def _read_layout(self, ticket: Ticket) -> Layout:
         """On a gateway, this also keeps the cached version current."""
         model = self.memory_cache.get(ticket.model.id) or await self.load_model(ticket)
+        if get_header_size(model) <= _MAX_LOOP_HEADER_BYTES:
+            return parse_layout(model)
         return await self.compute_threads.run(parse_layout, model)
 
     def check_running(self) -> None:

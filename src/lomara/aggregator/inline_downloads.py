@@ -1,8 +1,7 @@
 """Sending a small base model, or its patches, with the grant. See journal/inline-leases.md."""
 
 import asyncio
-import contextlib
-from functools import partial
+from collections import deque
 from typing import NamedTuple
 
 from lomara.aggregator.context import IngestContext
@@ -22,6 +21,7 @@ _MAX_TRANSFER_SECONDS = 1.0
 _MIN_BODY_LIMIT_BYTES = MAX_MESSAGE_BYTES // 2
 _MAX_BODY_BYTES = MAX_MESSAGE_BYTES - 1024  # The rest is for the header.
 _MAX_HELD_VERSION_COUNT = 32  # For each connection.
+_ADMISSION_BATCH_SIZE = 64  # Downloads of the same blobs that are admitted together.
 
 _BlobIds = tuple[str, ...]
 
@@ -72,13 +72,11 @@ class InlineRecipient:
 
 
 class InlineSender:
-    """It sends nothing that would have to queue: the box's request then waits for admission."""
-
     def __init__(self, context: IngestContext, sums: SumWriter) -> None:
         self._context = context
         self._sums = sums
-        # The sockets and tickets that wait for each list of blobs to be loaded.
-        self._waiters: dict[_BlobIds, list[tuple[WebSocket, Ticket]]] = {}
+        # The downloads that wait for their blobs or for admission, in order of arrival.
+        self._queues: dict[_BlobIds, deque[tuple[WebSocket, Ticket]]] = {}
 
     def plan_download(
         self, recipient: InlineRecipient, ticket: Ticket, is_local: bool
@@ -88,7 +86,7 @@ class InlineSender:
         Call it for every grant. is_local says that this worker serves the lease's transfers.
         """
         blobs = recipient.select_blobs(ticket)
-        return blobs if is_local and self._can_send(recipient.socket) else None
+        return blobs if is_local and not self._context.is_stopping else None
 
     def send_download(self, socket: WebSocket, ticket: Ticket, blobs: list[Blob]) -> None:
         """Call after buffering the grant in `socket`, so that one write can have both."""
@@ -98,38 +96,46 @@ class InlineSender:
         if not blobs:
             context.load.record_transfer(is_upload=False)
             return
-        cached = [context.memory_cache.get(blob.id) for blob in blobs]
-        contents = [content for content in cached if content is not None]
-        if len(contents) == len(blobs):
+        contents = self._find_contents(blobs)
+        if contents and not context.load.is_congested:
             self._send_body(socket, ticket, contents)
             return
         key = tuple(blob.id for blob in blobs)
-        if key not in self._waiters:
-            self._waiters[key] = []
-            context.tasks.start(self._serve_waiters(key, ticket, blobs))
-        self._waiters[key].append((socket, ticket))
+        if key not in self._queues:
+            self._queues[key] = deque()
+            context.tasks.start(self._serve_queue(key, ticket, blobs))
+        self._queues[key].append((socket, ticket))
 
-    def _can_send(self, socket: WebSocket) -> bool:
-        """Output that the kernel has not taken is in this process's memory."""
-        context = self._context
-        return not (context.is_stopping or context.load.is_congested or socket.is_output_queued)
+    def _find_contents(self, blobs: list[Blob]) -> list[memoryview]:
+        """Return an empty list unless all are in memory."""
+        cached = [self._context.memory_cache.get(blob.id) for blob in blobs]
+        contents = [content for content in cached if content is not None]
+        return contents if len(contents) == len(blobs) else []
 
-    async def _serve_waiters(self, key: _BlobIds, ticket: Ticket, blobs: list[Blob]) -> None:
-        contents: list[memoryview] = []
+    async def _load_contents(self, ticket: Ticket, blobs: list[Blob]) -> list[memoryview]:
+        """Return an empty list after a failure. Each box's request then gets the error."""
         try:
-            # The request of each box then gets the error, if that persists.
-            with contextlib.suppress(LomaraError, OSError):
-                async with asyncio.timeout(LOAD_TIMEOUT_SECONDS):
-                    contents = await asyncio.gather(*map(partial(self._load_blob, ticket), blobs))
-        finally:
-            for socket, waiting_ticket in self._waiters.pop(key):
-                self._send_body(socket, waiting_ticket, contents if self._can_send(socket) else [])
+            async with asyncio.timeout(LOAD_TIMEOUT_SECONDS):
+                return await asyncio.gather(*(self._context.load_blob(ticket, x) for x in blobs))
+        except (LomaraError, OSError):
+            return []
 
-    async def _load_blob(self, ticket: Ticket, blob: Blob) -> memoryview:
-        content = self._context.memory_cache.get(blob.id)
-        return await self._context.load_blob(ticket, blob) if content is None else content
+    async def _serve_queue(self, key: _BlobIds, ticket: Ticket, blobs: list[Blob]) -> None:
+        load, queue = self._context.load, self._queues[key]
+        try:
+            contents = self._find_contents(blobs) or await self._load_contents(ticket, blobs)
+            while queue and contents:
+                if load.is_congested:
+                    await load.wait_for_admission("download")
+                for _ in range(min(len(queue), _ADMISSION_BATCH_SIZE)):
+                    self._send_body(*queue.popleft(), contents)
+        finally:
+            for socket, waiting_ticket in self._queues.pop(key):
+                self._send_body(socket, waiting_ticket, [])
 
     def _send_body(self, socket: WebSocket, ticket: Ticket, contents: list[memoryview]) -> None:
+        if socket.is_output_queued:  # The body would wait in this process's memory.
+            contents = []
         if contents:
             context = self._context
             context.statistics.inline_download_count += 1

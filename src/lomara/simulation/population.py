@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 from lomara.protocol.box import (
     ELASTIC_FEATURE,
     EXTENSION_FEATURE,
+    INLINE_FEATURE,
     QUANTIZED_FEATURE,
     QUEUED_GRANTS_FEATURE,
     Capacity,
@@ -22,7 +23,13 @@ from lomara.simulation.workload import ModelFamily, Workload, WorkloadEvent
 from lomara.verification.history import BoxUp
 
 MEDIAN_SAMPLE_COUNT = 20
-FEATURES = (QUANTIZED_FEATURE, QUEUED_GRANTS_FEATURE, EXTENSION_FEATURE, ELASTIC_FEATURE)
+FEATURES = (
+    QUANTIZED_FEATURE,
+    QUEUED_GRANTS_FEATURE,
+    EXTENSION_FEATURE,
+    ELASTIC_FEATURE,
+    INLINE_FEATURE,
+)
 TRAINERS: tuple[str, ...] = get_args(ModelFamily)
 
 EVALUATION_TIME_FRACTION = 0.1  # Of the training time: one forward pass over fewer samples.

@@ -24,6 +24,10 @@ class MemoryCache:
         self._in_use: WeakValueDictionary[str, memoryview] = WeakValueDictionary()
 
     def get(self, blob_id: str) -> memoryview | None:
+        if entry := self._recent.get(blob_id):
+            self._recent[blob_id] = (entry[0], time.monotonic())
+            self._recent.move_to_end(blob_id)
+            return entry[0]
         data = self._in_use.get(blob_id)
         if data is not None:
             self.add(blob_id, data)

@@ -24,6 +24,7 @@ from lomara.runtime.files import map_file
 logger = logging.getLogger(__name__)
 
 _SENT_FILE_NAME = "sent"
+_SENT_INLINE_FILE_NAME = "sent-inline"
 
 
 class _SavedUpload(msgspec.Struct):
@@ -57,9 +58,10 @@ class _UploadFiles:
                 raise WorkError("disk") from error  # The transfer would repeat an OSError.
             self._saved.address = address
 
-    def mark_sent(self) -> None:
+    def mark_sent(self, is_inline: bool) -> None:
+        name = _SENT_INLINE_FILE_NAME if is_inline else _SENT_FILE_NAME
         try:
-            (self._files.directory / _SENT_FILE_NAME).touch()
+            (self._files.directory / name).touch()
         except OSError as error:  # A restarted agent then learns it from the cluster.
             logger.warning("cannot mark an update as sent: %s", error)
 
@@ -130,12 +132,14 @@ def load_upload(files: LeaseFiles, get_policy: Callable[[], Policy]) -> Restored
     update.member_sample_counts = saved.member_sample_counts
     update.work_fraction, update.is_work_fixed = saved.work_fraction, saved.is_work_fixed
     update.record = _UploadFiles(files, saved)
+    is_sent_inline = (files.directory / _SENT_INLINE_FILE_NAME).exists()
     return RestoredUpload(
         saved.grant,
         _RestoredWork(files, WorkResult(update, member_error_type=saved.member_error_type)),
         saved.address,
         saved.start_wall_time,
         saved.deadline_wall_time,
-        is_sent=(files.directory / _SENT_FILE_NAME).exists(),
+        is_sent=is_sent_inline or (files.directory / _SENT_FILE_NAME).exists(),
+        is_sent_inline=is_sent_inline,
         is_allowed=lambda: get_policy().compute_rules_digest(saved.grant) == saved.rules_digest,
     )
