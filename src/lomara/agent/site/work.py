@@ -181,9 +181,13 @@ class TrainerWork:
         self._update_compute_units()
 
     def set_limit(self, limit: WorkLimit) -> None:
-        self._limit_writer = self._limit_writer or LimitWriter(self._files.directory)
         stop_time = limit.stop_time - self._grant.model_size / _ENCODING_BYTES_PER_SECOND
-        self._limit_writer.write_limit(WorkLimit(limit.work_fraction, stop_time))
+        try:
+            self._limit_writer = self._limit_writer or LimitWriter(self._files.directory)
+            self._limit_writer.write_limit(WorkLimit(limit.work_fraction, stop_time))
+        except OSError as error:  # The trainer keeps its earlier limit, or fails without any.
+            extra = {"lease": self._grant.lease}
+            logger.warning("cannot write the work limit: %s", error, extra=extra)
 
     def close(self, is_acknowledged: bool) -> None:
         if self._limit_writer is not None:
