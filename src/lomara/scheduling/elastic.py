@@ -79,13 +79,17 @@ def _find_rival_lag(box: BoxState, open_jobs: Sequence[JobState], time: float) -
     return rival_lag
 
 
-def _should_extend(urgency: float, rival_lag: float, is_irreplaceable: bool) -> bool:
+def _should_extend(job: JobState, urgency: float, rival_lag: float, is_irreplaceable: bool) -> bool:
     """Both lags are in seconds. urgency is that of the lease's job, if it lost the lease."""
     if rival_lag == -math.inf:  # The slot would be idle.
         return True
     if is_irreplaceable:
-        return urgency > rival_lag - policy.IRREPLACEABLE_MARGIN_SECONDS
-    return urgency > max(policy.EXTENSION_LAG_SECONDS, rival_lag - policy.RIVAL_MARGIN_SECONDS)
+        is_lagging = job.is_synchronous or urgency > policy.EXTENSION_LAG_SECONDS
+        return is_lagging and urgency > rival_lag - policy.IRREPLACEABLE_MARGIN_SECONDS
+    min_lag = policy.BUFFERED_EXTENSION_LAG_SECONDS
+    if job.is_synchronous:
+        min_lag = policy.EXTENSION_LAG_SECONDS
+    return urgency > max(min_lag, rival_lag - policy.RIVAL_MARGIN_SECONDS)
 
 
 def choose_work_fraction(
@@ -106,7 +110,7 @@ def choose_work_fraction(
     if not is_fresh or end_time >= limit:
         if job.is_synchronous and now < limit and limit >= lease.deadline:
             return lease.work_fraction  # Its box is about to end the training.
-        is_needed = job.is_owed_max_leases or urgency > policy.EXTENSION_LAG_SECONDS
+        is_needed = job.is_owed_max_leases or urgency > policy.BUFFERED_EXTENSION_LAG_SECONDS
         if job.is_synchronous or not is_needed or job.is_round_late(now):
             return least_fraction
         # A buffered job that lags also accepts a staler update.
@@ -116,7 +120,7 @@ def choose_work_fraction(
     if limit <= end_time or urgency <= policy.MIN_EXTENSION_LAG_SECONDS:
         return least_fraction
     rival_lag = _find_rival_lag(box, open_jobs, now + upload_seconds / 2)
-    if not _should_extend(urgency, rival_lag, _is_irreplaceable(job, end_time, now)):
+    if not _should_extend(job, urgency, rival_lag, _is_irreplaceable(job, end_time, now)):
         return least_fraction
     if limit >= lease.deadline and box.uplink_limit >= held.uplink_mbps:
         return bounds.max_fraction  # The box knows best when its time is up.

@@ -128,7 +128,9 @@ MIN_EXTENSION_LAG_SECONDS = -28.0
 # If another job could use its slot, that lag must exceed this, and the other's less a margin.
 EXTENSION_LAG_SECONDS = 6.0
 RIVAL_MARGIN_SECONDS = 2.0
-# If no other lease could replace it, only this margin applies.
+# A buffered job can usually catch up with further leases, which also give it more updates.
+BUFFERED_EXTENSION_LAG_SECONDS = 20.0
+# If no lease could replace it, this margin applies, and a buffered job needs the smaller lag.
 IRREPLACEABLE_MARGIN_SECONDS = 10.0
 # The time that a job needs to replace a lease.
 REPLACEMENT_SECONDS = 15.0
