@@ -75,6 +75,16 @@ def test_failover_at_a_seal_loses_no_round(at_seconds):
     assert report.worst_useful_share >= 0.9
 
 
+def test_extension_into_a_later_round_is_not_lost_at_its_last_seal():
+    task = create_task("a", train_seconds=60, round_seconds=50, max_staleness=1, max_leases=4)
+    workload = create_workload([create_boxes(10, 1)], [task], 900, speed_sigma=0.3)
+
+    report, fractions = run_workload(set_work_fractions(workload, "1-3"))
+
+    assert max(fractions) > 1.3
+    assert report.worst_useful_share == pytest.approx(report.worst_share, abs=0.01)
+
+
 def test_task_without_a_lag_gets_nominal_leases():
     tasks = [create_task(name, train_seconds=30, round_seconds=20) for name in "abcd"]
     workload = set_work_fractions(create_workload([create_boxes(60)], tasks), "0.5-3")

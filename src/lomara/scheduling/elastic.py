@@ -56,6 +56,11 @@ def _compute_round_limit(job: JobState) -> float:
     return time - job.commit_seconds
 
 
+def _get_seal_margin(job: JobState) -> float:
+    """Return the time that an extension leaves for a slow commit, if its seal will not wait."""
+    return min(policy.COMMIT_SECONDS, job.job.spec.round_seconds / 4)
+
+
 def _compute_resumption_limit(box: BoxState, now: float) -> float:
     """Return when the box's suspended leases must resume to finish one after another."""
     works = [create_remainder(box, x, now) for x in box.leases.values() if not x.uplink_mbps]
@@ -115,7 +120,7 @@ def choose_work_fraction(
             return least_fraction
         # A buffered job that lags also accepts a staler update.
         limit = min(lease.deadline, job.compute_finish_time(get_base_version(lease)))
-        limit -= policy.STALE_UPLOAD_MARGIN * upload_seconds
+        limit -= max(policy.STALE_UPLOAD_MARGIN * upload_seconds, _get_seal_margin(job))
     limit = min(limit, _compute_resumption_limit(box, now))
     if limit <= end_time or urgency <= policy.MIN_EXTENSION_LAG_SECONDS:
         return least_fraction
@@ -141,7 +146,8 @@ def choose_granted_fraction(box: BoxState, offer: Work, uplink_mbps: float, now:
     if not is_lagging or job.fills_fleet or ELASTIC_FEATURE not in box.capacity.features:
         return offer.work_fraction
     limit = min(offer.deadline, _compute_round_limit(job), _compute_resumption_limit(box, now))
-    fraction = fit_work(box, job, min(uplink_mbps, box.uplink_limit), limit - now)
+    seconds = limit - _get_seal_margin(job) - now
+    fraction = fit_work(box, job, min(uplink_mbps, box.uplink_limit), seconds)
     return min(max(fraction, 1.0), job.job.spec.max_work_fraction)
 
 
