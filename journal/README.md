@@ -71,6 +71,7 @@ A file describes the commit that it names, and [the docs](../docs/architecture.m
 - [The participation of slow boxes](slow-box-participation.md)
 - [Training times for each box and task](training-times.md)
 - [Queued grants](queued-grants.md)
+- [Elastic leases](elastic-leases.md)
 
 ## Failures
 
