@@ -58,6 +58,8 @@ INITIAL_LEASE_COUNT = 100
 OVER_SELECTION = 1.1
 # The fraction of a job's updates that it wants from slow boxes, over their part of its boxes.
 SLOW_BOX_PARTICIPATION = 0.7
+# The same for a `quantized` job, whose short uploads hardly compete for those boxes' uplinks.
+QUANTIZED_SLOW_BOX_PARTICIPATION = 0.88
 # Lacking this fraction of them multiplies its preference for slow boxes by e, up to RUNNING_FACTOR.
 SLOW_BOX_SCALE = 0.1
 

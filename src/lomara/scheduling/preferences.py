@@ -27,7 +27,10 @@ def record_participation(held: HeldLease, sign: int) -> None:
     rate = sign * held.lease.train * WINDOW_SECONDS / seconds / (1 + seconds / WINDOW_SECONDS)
     job.update_rate += rate
     job.slow_update_rate += rate * held.is_slow
-    target = policy.SLOW_BOX_PARTICIPATION * job.supply.slow_fraction * job.update_rate
+    participation = policy.SLOW_BOX_PARTICIPATION
+    if job.job.spec.encoding == "quantized":
+        participation = policy.QUANTIZED_SLOW_BOX_PARTICIPATION
+    target = participation * job.supply.slow_fraction * job.update_rate
     deficit = (target - job.slow_update_rate) / (abs(target) + 1) / policy.SLOW_BOX_SCALE
     job.slow_box_weight = min(math.exp(deficit), policy.RUNNING_FACTOR) if deficit > 0 else 1.0
 
