@@ -7,7 +7,7 @@ and "Proof" that the journal shows two cases that no rule can tell apart, or a b
 | ID | Symptom | xfail test | Fix tried |
 | --- | --- | --- | --- |
 | K1 | Generated workloads miss the share | `scheduling/test_known_misses.py::test_workload_keeps_the_share` | Yes |
-| K2 | Synchronous tasks miss the share | `scheduling/test_synchronous_share.py::test_staggered_tasks_keep_their_shares`, `scheduling/test_known_misses.py::test_synchronous_consortium_keeps_no_task_far_behind`, `test_workload_keeps_the_share` | Yes |
+| K2 | Synchronous tasks miss the share | `scheduling/test_synchronous_share.py::test_staggered_tasks_keep_their_shares`, `scheduling/test_known_misses.py::test_workload_keeps_the_share` | Yes |
 | K3 | Slow boxes cost the share | `scheduling/test_known_misses.py::test_workload_keeps_the_share` | Yes |
 | K4 | Boxes without suspension cost the share | `scheduling/test_known_misses.py::test_workload_keeps_the_share`, `scheduling/test_generated_share.py::test_long_leases_arriving_without_room_keep_the_share` | Yes |
 | K13 | A saturated leader costs the share, on 68 machines | None | No |

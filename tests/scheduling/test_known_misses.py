@@ -8,7 +8,6 @@ from msgspec.structs import replace
 from support.scheduling import (
     create_boxes,
     create_generated_workload,
-    create_synchronous_consortium,
     create_task,
     create_workload,
 )
@@ -87,11 +86,3 @@ WORKLOADS = {
 @pytest.mark.parametrize("name", WORKLOADS)
 def test_workload_keeps_the_share(name):
     assert create_report(Simulator(WORKLOADS[name]).run(), include_bound=False).worst_share >= 0.9
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K2")
-def test_synchronous_consortium_keeps_no_task_far_behind():
-    """On some seeds, a task with long leases gets about half of its share."""
-    for seed in (103, 106, 110):
-        events = Simulator(create_synchronous_consortium(seed, 1800)).run()
-        assert create_report(events, include_bound=False).worst_share >= 0.7

@@ -58,10 +58,9 @@ def plan_delays(
         group = [job for job in jobs if _are_in_phase(jobs[0], job)]
         jobs = [job for job in jobs if job not in group]
         peers = [job for job in synchronous_jobs if job.is_contended and job not in group]
-        counts = free_slot_counts.copy()
-        if _must_await_decisions(group[0], peers, now):
-            counts = Counter({box: n for box, n in counts.items() if box not in queue.changed})
-        leases = _assign_idle_slots(group, synchronous_jobs, counts, step, now)
+        if _must_stay_in_phase(group[0], peers):
+            continue
+        leases = _assign_idle_slots(group, synchronous_jobs, free_slot_counts.copy(), step, now)
         yield from _extend_rounds(group, peers, leases, free_slot_counts, step, now)
 
 
@@ -125,13 +124,13 @@ def _count_missing_seconds(job: JobState, now: float) -> float:
     return seconds * job.unit_slot_count - job.started_seconds
 
 
-def _must_await_decisions(job: JobState, peers: list[JobState], now: float) -> bool:
-    """Return whether a free slot is idle for `job` only after its box has been decided.
+def _must_stay_in_phase(job: JobState, peers: list[JobState]) -> bool:
+    """Return whether an extension of the round would cost `job` more slots than it gains.
 
-    A peer with short rounds will take it otherwise. The extension would then only shift `job` out
-    of phase with the peers of equal round_seconds, whose seals free the slots that it needs.
+    The seals of peers with equal round_seconds free the slots that its next round needs. Once it
+    is out of phase with them, a peer with short rounds takes those slots first.
     """
-    if not job.is_contended or now + job.lease_seconds >= job.finish_time:
+    if not job.is_contended:
         return False
     round_lengths = {peer.job.spec.round_seconds for peer in peers}
     return job.job.spec.round_seconds in round_lengths and min(round_lengths) < job.lease_seconds
