@@ -70,6 +70,7 @@ A file describes the commit that it names, and [the docs](../docs/architecture.m
 - [Suspending leases](suspension.md)
 - [The participation of slow boxes](slow-box-participation.md)
 - [Training times for each box and task](training-times.md)
+- [One price for each task, and what each mechanism gains](window-price.md)
 - [Queued grants](queued-grants.md)
 - [Elastic leases](elastic-leases.md)
 
