@@ -101,6 +101,20 @@ def test_failed_import_is_explained(run_trial):
 
     assert result.returncode == 1
     assert "No module named 'missing'" in result.stderr
+    assert "check --code and --entry" in result.stderr
+    assert "trainer-logs" not in result.stderr
+
+
+def test_policy_supplies_its_only_trainer_to_a_task_that_names_none(run_trial, tmp_path):
+    (tmp_path / "code/trainer.py").rename(tmp_path / "installed.py")
+    capacity = {"slot_count": 1, "compute_units": 1, "uplink_mbps": 1, "downlink_mbps": 1}
+    policy = {"tenants": "all", "capacity": capacity, "datasets": {"data": {}}}
+    policy["trainers"] = {"network": {"entry": "installed"}}
+    (tmp_path / "policy.toml").write_text(tomli_w.dumps(policy))
+
+    result = run_trial("--policy", tmp_path / "policy.toml", "--versions", 1)
+
+    assert result.returncode == 0, result.stderr
 
 
 @pytest.mark.skipif(not shutil.which("bwrap"), reason="needs bubblewrap")

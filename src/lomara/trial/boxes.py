@@ -48,7 +48,10 @@ class TrialBox:
                     await host.availability.wait_for_checks(math.inf)
                 if errors := host.availability.list_errors():
                     cause = errors[0].partition(" is not offered: ")[2]
-                    raise LomaraError("invalid", f"{self.name}: {cause.partition('; see ')[0]}")
+                    # The log is relayed above, and is deleted with the temporary directory.
+                    cause, log_reference, _ = cause.partition(f" (see {state.log_directory}")
+                    advice = "; check --code and --entry" if log_reference else ""
+                    raise LomaraError("invalid", f"{self.name}: {cause}{advice}")
                 self.import_seconds = time.monotonic() - start_time
                 yield
             finally:

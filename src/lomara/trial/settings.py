@@ -41,6 +41,8 @@ class TrialSettings:
         installed = self.site_policy.trainers if self.site_policy else {}
         if self.entry is None and spec.trainer in installed:
             return installed[spec.trainer]
+        if self.entry is None and spec.trainer == TRAINER_NAME and len(installed) == 1:
+            return next(iter(installed.values()))  # The task file names no trainer.
         if not self.code_directory.is_dir():
             raise LomaraError("invalid", f"{self.code_directory} is not a directory")
         bundle = self._load_bundle_settings()
