@@ -152,3 +152,18 @@ def test_site_keeps_them_from_a_later_task_by_its_policy_or_a_withdrawal(client,
         )
     )
     assert wait_for_error(client, "later", "evaluate.local_tensors_forbidden") == {"b"}
+
+
+def test_withdrawal_also_withholds_them_from_a_fork_of_a_fork(client):
+    keys = {"sites": ["c"], "min_updates": 1, "target_updates": 1, "max_versions": 1}
+    submit_task(client, "origin", **keys | {"sites": ("c",)})
+    client.wait_for_task("origin", timeout_seconds=60)
+    client.get_site("c").withdraw_from_task("origin")
+    client.fork_task("origin", "intermediate", {})
+
+    client.fork_task("intermediate", "descendant", {"evaluation_box_count": 1})
+    client.fork_task("intermediate", "evaluation", {"max_versions": 0, "evaluation_box_count": 1})
+
+    assert get_heads(client, "descendant") == {"c": STEPS["c"]}
+    assert wait_for_error(client, "evaluation", "evaluate.no_local_tensors") == {"c"}
+    client.cancel_task("intermediate")

@@ -19,7 +19,11 @@ from lomara.core.leases.states import STOPPED_STATES
 from lomara.core.rounds.sealing import get_end_time
 from lomara.core.state import ClusterState, Lease, Worker
 from lomara.core.tasks.frozen import find_job_frozen
-from lomara.core.tasks.local_tensors import describe_local_tensors
+from lomara.core.tasks.local_tensors import (
+    describe_local_tensors,
+    has_withdrawn_source,
+    remove_sources,
+)
 from lomara.core.tasks.records import list_lease_records
 from lomara.core.updates.limits import create_limits
 from lomara.protocol.box import MAX_QUEUED_SECONDS
@@ -169,6 +173,9 @@ class GrantWriter:
                 if (shared := self._find_terms(lease)) is None:
                     continue
                 shared_terms[terms_key] = shared
+            if has_withdrawn_source(shared.terms, box.capacity):
+                restricted = shared._replace(terms=remove_sources(shared.terms))
+                shared = shared_terms.setdefault((terms_key, "without sources"), restricted)
             order = orders.get(key := (box.worker, is_queued, id(shared)))
             if order is None:
                 order = orders[key] = GrantLeases(state.leader, shared.terms, [])

@@ -1,7 +1,12 @@
 """Which earlier tasks' local tensors a task may continue from. Each box checks that again."""
 
+from msgspec.structs import replace
+
 from lomara.core.state import ClusterState, Lease
+from lomara.protocol.box import Capacity
+from lomara.protocol.eligibility import is_withdrawn
 from lomara.protocol.errors import LomaraError
+from lomara.protocol.link import LeaseTerms
 from lomara.protocol.local_tensors import MAX_SOURCE_COUNT, LocalTensors
 from lomara.protocol.tasks import TaskSpec
 
@@ -31,3 +36,16 @@ def describe_local_tensors(
         return None
     sources = next((task.info.state_sources for task in state.find_tasks(lease.task_keys)), ())
     return LocalTensors(spec.local_tensors, sources, bool(sources) and spec.max_versions == 0)
+
+
+def has_withdrawn_source(terms: LeaseTerms, capacity: Capacity) -> bool:
+    """Eligibility covers only the task of `state_from`, not those from which that one continues."""
+    if terms.local is None or not capacity.withdrawals:
+        return False
+    return is_withdrawn(capacity, terms.tenants, [task for task, _ in terms.local.sources])
+
+
+def remove_sources(terms: LeaseTerms) -> LeaseTerms:
+    """Remove all sources, since the values of a later one derive from those of an earlier one."""
+    assert terms.local is not None
+    return replace(terms, local=replace(terms.local, sources=()))
