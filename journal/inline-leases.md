@@ -19,6 +19,35 @@ and a quarter of the leases also left their home worker to balance reserved byte
 
 A header is checked by `_check_header`, a body by `validate_upload` and a commit by `_commit`, on both paths.
 
+## Results
+
+Server CPU ms for each update, medians (range) of three alternating runs on an idle 32-core AMD EPYC. Both commands of
+[the manual](../docs/performance.md) ran at the same time, on 24 and 8 cores. `e625cefa` also has every other change since the release.
+
+| | 50 kB x 256, `9d0441e` | `e625cefa` | Workload, `9d0441e` | `e625cefa` |
+| --- | --- | --- | --- | --- |
+| Workers | 1.79 | 0.85 | 2.66 | 3.44 |
+| Their system time | 0.37 | 0.12 | 0.52 | 0.90 |
+| Leader; followers; etcd | 0.37; 0.29; 0.29 | 0.34; 0.24; 0.19 | 0.49; 0.45; 0.40 | 0.58; 0.46; 0.38 |
+| Total | 2.81 (2.55-2.84) | 1.66 (1.58-1.69) | 4.03 (3.77-4.95) | 4.96 (4.67-4.97) |
+
+**Both targets were missed.** At 50 kB the workers' cost halved, but the total is 0.59 of the release's, not 0.5: the coordinators and etcd are now half of it.
+On 3 busy cores, single runs gave 3.43 for the release, 2.73 before this work, and 1.49 and 1.45 with home routing and inline transfers. Those two changes were not measured apart.
+
+The roofline of a worker is about 0.1 ms: 100 kB through TLS and TCP at 0.7 CPU-s/GB, and three system calls. It is at 0.85. Python has 59% of its samples, the kernel 18%,
+OpenSSL 7% and libc 6%, with about 700 calls for each update, before the header's parsing left its thread.
+
+**The workload's workers cost 29% more than the release's, and the cause is not isolated.** The commit before inline transfers was not measured.
+In one run with `--fleet-scale 0.15` on busy cores, 72% of the uploads were inline. The rest are too large or slower than one burst, and the workers wrote 212 MB to their spools
+for 88 MB of acknowledged updates. [Checkpoints](resumed-uploads.md) of uploads over 5 s, which the release lacks, are therefore the first suspect.
+The next step is a run without them, and one without the feature `inline`.
+
+## Not built
+
+- **Fewer heartbeats.** An unsolicited pong needs no echo, and a worker already counts it. But a box must detect a silent worker whenever a slot is free or a transfer runs,
+  so only a full box could use it, and its revocations would come later. The estimated gain was 25 to 60 µs an update.
+- **Fewer copies in TLS** for large updates: not attempted.
+
 ## A repetition that starved
 
 A repetition has no slice, and used only the uplink that other uploads left idle. In a test with a 40 s upload on the whole link, a 10 kB

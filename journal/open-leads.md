@@ -4,6 +4,7 @@ The testers, all models, had no time for these. None was repeated with a control
 
 ## Seen once
 
+- The 79 kB workload costs the workers [29% more](inline-leases.md#results) than at `9d0441e`, in three alternating runs. No control isolates the cause.
 - A cancelled member is still charged for inherited leases. Its sibling's `window_share` was 0.61 to 0.87 over 120 s.
 - A grant's `commit_wall_time` fell while its task was stopped, probably a repeated grant with a new timestamp.
 - With expired certificates, `cluster members` says only "unreachable".
