@@ -53,7 +53,7 @@ other's seals. An extended round opens alone, after tasks with short rounds have
 boxes awaited their decisions. Such a job's round is now never extended.
 
 On seeds 100 to 107, which served for tuning, the mean worst share rose from 0.725 to 0.800, and the least from 0.44 to 0.78.
-Seeds 300 to 307 give 0.819, a useful share of 0.772 and 1,892 updates an hour.
+Seeds 300 to 307 had no such collapse, and gained less: from 0.801 to 0.819. Their useful share rose from 0.761 to 0.772, and their updates an hour fell from 1,902 to 1,892.
 
 ## Slow boxes and first downloads
 
@@ -70,3 +70,16 @@ boxes with a cached model cut them by 11% at a tenth of the fleet, cut the pairs
 Of generated seeds 0 to 15, 6 reach 0.90, and the median is 0.83. In 7 the worst task is cancelled, which discards its running leases: half a lease of 240 s
 is 0.2 of its last window, and the scheduler does not know of a cancellation beforehand. In the other 3, long leases vanish with their boxes.
 Adding that loss to the price's target did not raise the useful share of native workloads, and cost 0.015 of the share without suspension.
+
+## Results on new seeds
+
+With both changes and default settings, from seed 11000. The shares are medians over the workloads.
+
+| Workloads | Keep 0.90 | `worst_share` | `worst_useful_share` | `updates_per_hour` |
+| --- | --- | --- | --- | --- |
+| Generated | 48 of 50 | 0.947 | 0.817 | 1,095 |
+| Without suspension | 43 of 50 | 0.937 | 0.821 | 1,058 |
+| Extreme | 18 of 50 | 0.833 | 0.701 | 454 |
+| The others, if a tenant takes 4 times as long as it declares | 18 of 20 | 0.944 | 0.852 | 815, of the workloads in which every task has updates |
+
+The last row's misses, 0.895 and 0.886 on seeds 11009 and 11012, keep the share without the error. Their cause has not been examined.
