@@ -51,9 +51,10 @@ differ by about two passes between equivalent settings, so only large steps mean
 
 ## What remains
 
-[Performance](../docs/performance.md#scheduling) has the held-out figures. The target of 80 extreme workloads is missed, and 18 of the 48 misses are above 0.87. A prototype that decides
+[Performance](../docs/performance.md#scheduling) has the held-out figures. The target of 80 extreme workloads is missed, and 18 of the 48 misses before the last fix were above 0.87. A prototype that decides
 each box anew around elastic leases passed 29 of extreme 2000-2039, and 21 of the first 30, as this policy did. The misses that were examined are
 several small tasks that need the same few boxes, and a task that is owed nearly all of its boxes beside one that cannot publish. No bound proves them unattainable.
 
 `benchmarks/elastic-synchronous.toml` was written after the tuning, and misses: six tasks in phase own the whole fleet, and a failover precedes a seal. Its slots are 98% busy. A task
-with long leases takes the slots that the others free before their seals, and loses 11% of its entitlement to revocations.
+with long leases takes the slots that the others free before their seals, and loses 11% of its entitlement to revocations. On real processes it had 0.83 at a time scale of 6, and 0.85 at 3.
+The gap to the simulation's 0.89 was not examined, and no real run without bounds was made.
