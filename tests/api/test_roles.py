@@ -52,6 +52,7 @@ PERMITTED_CALLERS = {
     "list_gateways": "operator site_admin other_site_admin monitor",
     "get_gateway_settings": "gateway",
     "get_usage": USERS,
+    "list_results": "operator member other_member monitor",
     "list_datasets": "operator member other_member monitor",
     "get_arrays": "operator member",
     "list_tenants": "operator member other_member monitor",

@@ -1,6 +1,7 @@
 """Early stopping, forks, comparisons and the export to MLflow, on real agents."""
 
 import json
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -57,6 +58,14 @@ def test_comparison_ranks_the_best_versions(client):
     ):
         with pytest.raises(LomaraError, match=expected):
             client.compare_tasks(*arguments)
+
+
+@pytest.mark.usefixtures("sweep")
+def test_comparison_of_best_versions_takes_one_request(client):
+    with mock.patch.object(client.session, "call", wraps=client.session.call) as call:
+        comparison = client.compare_tasks("sweep-?")
+
+    assert (len(comparison.tasks), call.call_count) == (3, 1)
 
 
 @pytest.mark.usefixtures("sweep")

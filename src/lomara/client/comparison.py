@@ -2,20 +2,25 @@
 
 import math
 from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
 from fnmatch import fnmatchcase
 from typing import TYPE_CHECKING, Literal
 
 from msgspec import Struct
 
 from lomara.client.specs import list_settings
-from lomara.protocol.api import TaskDetail, VersionInfo
+from lomara.protocol import routes
+from lomara.protocol.api import VersionInfo
 from lomara.protocol.errors import LomaraError
+from lomara.protocol.statistics_api import TaskResult
 
 if TYPE_CHECKING:
     from lomara.client.client import Client
 
 Mode = Literal["min", "max"]
+Settings = dict[str, object]
 _SOURCES = ("training", "evaluation", "auroc")
+_MAX_CONCURRENT_REQUESTS = 16  # For the tasks' arrays and earlier versions.
 
 
 class ComparedTask(Struct):
@@ -24,7 +29,7 @@ class ComparedTask(Struct):
     version: int
     metric: str  # With its source, as in `evaluation/loss`.
     value: float | None  # None: the version lacks the metric.
-    settings: dict[str, object]  # The keys in which the compared tasks differ.
+    settings: Settings  # The keys in which the compared tasks differ.
 
 
 class Comparison(Struct):
@@ -44,101 +49,105 @@ def compare_tasks(
         raise LomaraError(
             "invalid", f"{mode=}, {version=}: expected min or max, and best or latest"
         )
-    details = [client.get_task(name) for name in _match_tasks(client, patterns)]
-    metric = metric or _find_common_metric(details)
+    results = _match_tasks(client.session.call(routes.LIST_RESULTS).tasks, patterns)
+    metric = metric or _find_common_metric(results)
     source, _, name = metric.rpartition("/")
     if source not in ("", *_SOURCES):
         raise LomaraError(
             "invalid",
             f"metric {metric!r}: expected NAME, training/NAME, evaluation/NAME or auroc/ARRAY",
         )
-    mode = mode or _infer_mode(details, source, name)
-    rows: list[ComparedTask] = []
-    warnings: list[str] = []
-    for detail, settings in zip(details, _list_differences(details), strict=True):
-        own_source = source or ("evaluation" if detail.spec.evaluation_box_count else "training")
-        info = _select_version(client, detail, own_source, version)
-        value = _read_value(client, detail, info, own_source, name, warnings)
-        rows.append(
-            ComparedTask(
-                detail.name, detail.status, info.number, f"{own_source}/{name}", value, settings
-            )
-        )
+    mode = mode or _infer_mode(results, source, name)
+
+    def create_row(result: TaskResult, settings: Settings) -> tuple[ComparedTask, list[str]]:
+        own_source = source or ("evaluation" if result.spec.evaluation_box_count else "training")
+        info = _select_version(client, result, own_source, version)
+        own_warnings: list[str] = []
+        value = _read_value(client, result, info, own_source, name, own_warnings)
+        own_metric = f"{own_source}/{name}"
+        row = ComparedTask(result.name, result.status, info.number, own_metric, value, settings)
+        return row, own_warnings
+
+    with ThreadPoolExecutor(_MAX_CONCURRENT_REQUESTS) as executor:
+        outputs = list(executor.map(create_row, results, _list_differences(results)))
+    rows = [row for row, _ in outputs]
+    warnings = [warning for _, own_warnings in outputs for warning in own_warnings]
     if all(row.value is None for row in rows):
         raise LomaraError("not_found", f"no compared version has metric {metric!r}")
     sign = -1 if mode == "max" else 1
     rows.sort(key=lambda row: math.inf if row.value is None else sign * row.value)
-    return Comparison(rows, mode, warnings + _list_warnings(details, rows, version))
+    return Comparison(rows, mode, warnings + _list_warnings(results, rows, version))
 
 
-def _match_tasks(client: "Client", patterns: Sequence[str]) -> list[str]:
-    names, matches = [task.name for task in client.list_tasks()], []
+def _match_tasks(results: Sequence[TaskResult], patterns: Sequence[str]) -> list[TaskResult]:
+    matches: dict[str, TaskResult] = {}
     for pattern in patterns or ["*"]:
-        if not (found := [name for name in names if fnmatchcase(name, pattern)]):
+        if not (found := {x.name: x for x in results if fnmatchcase(x.name, pattern)}):
             raise LomaraError("not_found", f"no task matches {pattern!r}")
-        matches += found
-    return list(dict.fromkeys(matches))
+        matches |= found
+    return list(matches.values())
 
 
-def _find_common_metric(details: Sequence[TaskDetail]) -> str:
-    metrics = {detail.spec.best_metric for detail in details}
+def _find_common_metric(results: Sequence[TaskResult]) -> str:
+    metrics = {result.spec.best_metric for result in results}
     if len(metrics) > 1 or (metric := metrics.pop()) is None:
         raise LomaraError("invalid", "the tasks have no common best_metric; name a metric")
     return metric
 
 
-def _infer_mode(details: Sequence[TaskDetail], source: str, name: str) -> Mode:
+def _infer_mode(results: Sequence[TaskResult], source: str, name: str) -> Mode:
     if source == "auroc":
         return "max"
-    is_maximal = {x.spec.is_best_maximal for x in details if x.spec.best_metric == name}
+    is_maximal = {x.spec.is_best_maximal for x in results if x.spec.best_metric == name}
     if not is_maximal and name in ("loss", "accuracy"):
         is_maximal = {name == "accuracy"}
     if len(is_maximal) != 1:
-        raise LomaraError("invalid", f"metric {name!r} needs a mode: min or max")
+        advice = "; for a pooled AUROC, name its array, as in auroc/scores" * (name == "auroc")
+        raise LomaraError("invalid", f"metric {name!r} needs a mode: min or max{advice}")
     return "max" if is_maximal.pop() else "min"
 
 
-def _list_differences(details: Sequence[TaskDetail]) -> list[dict[str, object]]:
-    tables = [list_settings(detail.spec) for detail in details]
+def _list_differences(results: Sequence[TaskResult]) -> list[Settings]:
+    tables = [list_settings(result.spec) for result in results]
     all_keys = dict.fromkeys(key for table in tables for key in table if key != "name")
     keys = [key for key in all_keys if len({repr(table.get(key)) for table in tables}) > 1]
     return [{key: table.get(key) for key in keys} for table in tables]
 
 
-def _select_version(client: "Client", detail: TaskDetail, source: str, version: str) -> VersionInfo:
+def _select_version(client: "Client", result: TaskResult, source: str, version: str) -> VersionInfo:
     """Without a best version, return the latest, or for an evaluation the latest complete one."""
-    if version == "best" and detail.best_version is not None:
-        return client.get_version(detail.name, detail.best_version)
-    required_count = 0 if source == "training" else detail.spec.evaluation_box_count
-    if detail.latest.evaluation_count >= required_count:
-        return detail.latest
-    versions = reversed(client.list_versions(detail.name))
+    if version == "best" and result.best is not None:
+        return result.best
+    required_count = 0 if source == "training" else result.spec.evaluation_box_count
+    if result.latest.evaluation_count >= required_count:
+        return result.latest
+    versions = reversed(client.list_versions(result.name))
     return max(versions, key=lambda item: min(item.evaluation_count, required_count))
 
 
 def _read_value(
     client: "Client",
-    detail: TaskDetail,
+    result: TaskResult,
     info: VersionInfo,
     source: str,
     name: str,
     warnings: list[str],
 ) -> float | None:
-    subject = f"version {info.number} of {detail.name}"
+    subject = f"version {info.number} of {result.name}"
     if source == "auroc":
         from lomara.metrics import compute_auroc
 
-        if name not in detail.spec.arrays or not info.retained:
+        if name not in result.spec.arrays or not info.retained:
             return None
         arrays = client.get_arrays(
-            detail.name, info.number, by_site=False, on_warning=warnings.append
+            result.name, info.number, by_site=False, on_warning=warnings.append
         )
         try:
             value = compute_auroc(arrays[name]).value if name in arrays else math.nan
         except ValueError as error:
-            raise LomaraError("invalid", f"array {name!r} of {detail.name}: {error}") from error
+            raise LomaraError("invalid", f"array {name!r} of {result.name}: {error}") from error
         return None if math.isnan(value) else value
-    required_count = detail.spec.evaluation_box_count
+    required_count = result.spec.evaluation_box_count
     if source == "evaluation" and info.evaluation_count < required_count:
         warnings.append(f"{subject} has {info.evaluation_count} of {required_count} evaluations")
     if count := info.non_finite_counts.get(f"{source}/{name}"):
@@ -147,20 +156,20 @@ def _read_value(
 
 
 def _list_warnings(
-    details: Sequence[TaskDetail], rows: Sequence[ComparedTask], version: str
+    results: Sequence[TaskResult], rows: Sequence[ComparedTask], version: str
 ) -> list[str]:
     """Name what makes the values incomparable, or likely to change."""
     warnings, metrics = [], sorted({row.metric for row in rows if row.value is not None})
     if len(metrics) > 1:
         warnings.append(f"the ranking mixes {' and '.join(metrics)}; name one of them")
-    if len({detail.spec.dataset for detail in details}) > 1:
+    if len({result.spec.dataset for result in results}) > 1:
         warnings.append("the tasks have different datasets")
     if not metrics[0].startswith("training/"):
         panels = {
-            tuple(sorted(x.panel_site_counts.items())) for x in details if x.panel_site_counts
+            tuple(sorted(x.panel_site_counts.items())) for x in results if x.panel_site_counts
         }
         if len(panels) > 1:
             warnings.append("the tasks are evaluated by different sites or numbers of boxes")
-    if names := [x.name for x in details if x.undecided_versions and version == "best"]:
+    if names := [x.name for x in results if x.undecided_versions and version == "best"]:
         warnings.append(f"evaluations may yet change the best version of {', '.join(names)}")
     return warnings

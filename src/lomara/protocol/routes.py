@@ -93,6 +93,9 @@ SUBMIT_TASK = Route(
 LIST_TASKS = Route(
     "list_tasks", "GET", "/v1/tasks", TASK_READERS, api.TaskList,
     "List the tasks with their shares and latest versions.")
+LIST_RESULTS = Route(
+    "list_results", "GET", "/v1/results", TASK_READERS, statistics_api.TaskResultList,
+    "List the tasks with their specs, and their latest and best versions.")
 GET_TASK = Route(
     "get_task", "GET", "/v1/tasks/{task}", TASK_READERS, api.TaskDetail,
     "Get a task's spec, share, open round and errors.")

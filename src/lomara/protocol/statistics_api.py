@@ -1,9 +1,11 @@
-"""The HTTP API's datasets, and the sums of a version's arrays."""
+"""The HTTP API's datasets, the sums of a version's arrays, and the tasks' results."""
 
 from msgspec import Struct
 
+from lomara.protocol.api import VersionInfo
 from lomara.protocol.arrays import ArrayShapes
 from lomara.protocol.box import PrivacyRules
+from lomara.protocol.tasks import TaskSpec, TaskStatus
 from lomara.protocol.values import Name
 
 
@@ -52,3 +54,19 @@ class VersionArrays(Struct):
     evaluation_box_count: int  # The task's key.
     total: ArraySums
     sites: dict[str, ArraySums]  # Without the sites whose min_boxes forbids results of their own.
+
+
+class TaskResult(Struct, kw_only=True):
+    """What a comparison needs of a task. The other fields are as in TaskDetail."""
+
+    name: str
+    status: TaskStatus
+    spec: TaskSpec
+    latest: VersionInfo
+    best: VersionInfo | None
+    undecided_versions: list[int]
+    panel_site_counts: dict[str, int]
+
+
+class TaskResultList(Struct):
+    tasks: list[TaskResult]

@@ -1,4 +1,4 @@
-"""Operations on datasets, and on the arrays of evaluations."""
+"""Operations on datasets, on the arrays of evaluations, and on the tasks' results."""
 
 from collections import Counter
 from operator import attrgetter
@@ -6,13 +6,17 @@ from operator import attrgetter
 import msgspec
 
 from lomara.coordinator.api.calls import Call, Query
-from lomara.coordinator.api.operations.versions import select_version
+from lomara.coordinator.api.operations.versions import describe_version, select_version
 from lomara.core.boxes.site_rules import get_declared_capacity
 from lomara.core.evaluations.arrays import add_sums, decode_values
+from lomara.core.evaluations.panels import count_panel_boxes
+from lomara.core.evaluations.pending import list_undecided_numbers
 from lomara.core.evaluations.state import ArraySum
-from lomara.core.tasks.retention import get_retained_version
+from lomara.core.state import ClusterState, Task
+from lomara.core.tasks.retention import find_best_version, get_retained_version
 from lomara.protocol import statistics_api as api
 from lomara.protocol.box import ARRAYS_FEATURE, Capacity
+from lomara.protocol.spec_encoding import convert_to_table
 from lomara.protocol.tasks import STANDARD_SCALARS
 
 
@@ -81,4 +85,21 @@ def get_arrays(call: Call) -> api.VersionArrays:
     )
 
 
-QUERIES: tuple[Query, ...] = (list_datasets, get_arrays)
+def _describe_result(state: ClusterState, task: Task) -> api.TaskResult:
+    best = find_best_version(task)
+    return api.TaskResult(
+        name=task.spec.name,
+        status=task.status,
+        spec=convert_to_table(task.spec),
+        latest=describe_version(task, task.versions[-1]),
+        best=describe_version(task, best) if best else None,
+        undecided_versions=list_undecided_numbers(state, task),
+        panel_site_counts=count_panel_boxes(state, task),
+    )
+
+
+def list_results(call: Call) -> api.TaskResultList:
+    return api.TaskResultList([_describe_result(call.state, task) for task in call.list_tasks()])
+
+
+QUERIES: tuple[Query, ...] = (list_datasets, get_arrays, list_results)
