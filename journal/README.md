@@ -110,6 +110,7 @@ A file describes the commit that it names, and [the docs](../docs/architecture.m
 - [A differential test for pairs of features](differential-test.md)
 - [Command sequences](command-sequences.md)
 - [Site selection, pooled statistics and forks](study-statistics.md)
+- [Comparing many tasks](comparisons.md)
 - [Two tiers of tests](test-tiers.md)
 - [Tests that failed now and then](intermittent-tests.md)
 - [A capacity violation of zero duration](zero-duration-capacity.md)
