@@ -14,7 +14,7 @@ from lomara.runtime.process import count_usable_cores
 from lomara.simulation.faults.injector import FaultInjector, run_cluster
 
 # A test's cluster and fleet are about 15 processes, whose failure detectors run in real time.
-CORES_PER_TEST_WORKER = 3
+CORES_PER_TEST_WORKER = 2
 
 
 def pytest_xdist_auto_num_workers(config: pytest.Config) -> int:
