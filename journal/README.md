@@ -44,6 +44,8 @@ A file describes the commit that it names, and [the docs](../docs/architecture.m
 
 - [The codec of quantized updates](update-codec.md)
 - [Versions are published as patches](version-patches.md)
+- [A quantized job starts with a keyframe](keyframes.md)
+- [Time to a target accuracy, against Flower and NVFlare](time-to-quality.md)
 - [Frozen tensors are a file of their own](frozen-tensors.md)
 - [Encodings in workloads](workload-encodings.md)
 - [The default rate keeps a model's quality](encoding-quality.md)

@@ -11,7 +11,7 @@ At `9d0441e`, `make test` took 90 minutes on 2 cores. With 30 workers on 32 core
 
 **Decision.** A test function has the marker `slow` if its cases take over 2 s each or 6 s together. Some short tests on real
 clusters and 8 seeds of the deterministic simulation stay in the fast tier regardless, so that it covers the whole path of an
-update. The fast tier uses two workers on 2 cores; the slow one keeps 3 cores for each worker.
+update. The fast tier uses two workers on 2 cores; the slow one keeps 2 cores for each worker. With 3, CI took 19 minutes.
 
 **Rejected.** Tiers by directory: nearly every directory has both kinds. A file of recorded durations: it goes stale, and a
 reader of a test cannot see its tier.

@@ -8,7 +8,7 @@ import pytest
 from api.browser import open_dashboard, requires_chromium
 from api.cluster import MEMBER, create_spec, wait_until
 from lomara.cli.output import describe_metrics
-from lomara.client.tensorboard import _list_scalars
+from lomara.client.tensorboard import list_scalars
 from lomara.protocol import routes
 from lomara.protocol.api import VersionInfo
 
@@ -49,7 +49,7 @@ async def test_site_metrics_and_tensorboard_have_the_non_finite_reports(api_clus
     (site,) = (await api_cluster.call(routes.LIST_SITE_METRICS, task="xray")).json["sites"]
     assert site["training"]["non_finite_counts"] == {"loss": 1}
     latest = (await api_cluster.call(routes.GET_TASK, task="xray")).json["latest"]
-    scalars = _list_scalars(msgspec.convert(latest, VersionInfo))
+    scalars = list_scalars(msgspec.convert(latest, VersionInfo))
     assert math.isnan(scalars["training/loss"]) and scalars["not_finite/training/loss"] == 1
 
 
