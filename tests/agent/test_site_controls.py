@@ -88,7 +88,9 @@ def test_administrator_finds_an_offline_box_and_reinstates_a_revoked_one(hospita
     wait_until(lambda: not get_box(hospital, "lost").is_online)
 
     output = hospital.run_command("administrator", "site", "boxes", "--offline")
-    assert [line.split()[:2] for line in output.splitlines()[1:]] == [["lost", "offline"]]
+    table, versions = output.split("\n\n")
+    assert [line.split()[:2] for line in table.splitlines()[1:]] == [["lost", "offline"]]
+    assert versions.startswith("Versions: 1 ")
 
     hospital.run_command("administrator", "revocation", "add", "box", "kept")
     wait_until(lambda: not get_box(hospital, "kept").is_online)

@@ -187,7 +187,9 @@ async def test_removal_revokes_a_reissued_certificate_that_no_node_has_used(
     if is_offline:
         etcd.kill(*etcd.names)
     with mock.patch("lomara.deployment.membership.SERIAL_TIMEOUT_SECONDS", 1 if is_offline else 60):
-        await asyncio.to_thread(certificate.reissue_certificates, [node_directory], directory.path)
+        await asyncio.to_thread(
+            certificate.reissue_certificates, [node_directory], directory=directory.path
+        )
     if is_offline:
         etcd.start(*etcd.names[:4])
         await etcd.wait_for_voters(*etcd.names[:4])
@@ -244,7 +246,7 @@ async def test_reissue_skips_a_node_to_which_another_copy_gave_a_new_key(
             return (await operator._find_coordinators())[0].cluster == cluster
 
     await wait_until(is_list_loaded)
-    await asyncio.to_thread(certificate.reissue_certificates, None, copy.path)
+    await asyncio.to_thread(certificate.reissue_certificates, directory=copy.path)
 
     assert outdated.load_identity().serial == serials[0]
     assert current.load_identity().serial != serials[1]

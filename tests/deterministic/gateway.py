@@ -155,6 +155,8 @@ class Gateway(Worker):
                 self._sums.withdraw_update(answer.lease)
             case link.Directory() | link.WelcomeBox() | link.DisconnectBox() | link.SendSlices():
                 pass
+            case link.SendReports():  # A hint, which a real gateway ignores too.
+                pass
             case _:
                 raise AssertionError(f"a gateway received {order}")
         super()._execute_order(order)

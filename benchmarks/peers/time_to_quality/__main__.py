@@ -5,6 +5,8 @@ Run as root: python benchmarks/peers/time_to_quality OUTPUT_DIRECTORY
 Eight boxes fine-tune all of a pretrained ResNet-18 on their parts of Fashion-MNIST. It needs the
 extras `torch` and `examples`, and Debian's iproute2 and dataset-fashion-mnist. A finished run is
 saved in OUTPUT_DIRECTORY, and is not repeated. The table covers all saved runs.
+
+Run `nvflare` alone: its clients start thousands of threads, and can use up the process IDs.
 """
 
 import argparse

@@ -13,6 +13,7 @@ from flwr.server.strategy import FedAvg
 from learning import load_initial_arrays, save_peer_version, train_peer_arrays
 
 NAMES = list(load_initial_arrays())
+CLIENT_COUNT = int(os.environ["PEER_CLIENT_COUNT"])
 
 
 class TrainingClient(NumPyClient):
@@ -25,6 +26,8 @@ class TrainingClient(NumPyClient):
 class RecordingFedAvg(FedAvg):
     def configure_fit(self, server_round, parameters, client_manager):
         instructions = super().configure_fit(server_round, parameters, client_manager)
+        # Only the first round waits for every client.
+        self.min_fit_clients = self.min_available_clients = CLIENT_COUNT // 2
         arrays = dict(zip(NAMES, parameters_to_ndarrays(parameters), strict=True))
         save_peer_version(server_round - 1, arrays)
         return instructions
@@ -36,11 +39,10 @@ def main() -> None:
         with contextlib.suppress(grpc.RpcError):  # An outage ends a client, so it starts again.
             start_client(server_address=address, client=TrainingClient().to_client(), insecure=True)
         time.sleep(1)
-    client_count = int(os.environ["PEER_CLIENT_COUNT"])
     strategy = RecordingFedAvg(
         fraction_evaluate=0,
-        min_fit_clients=client_count,
-        min_available_clients=client_count,
+        min_fit_clients=CLIENT_COUNT,
+        min_available_clients=CLIENT_COUNT,
         initial_parameters=ndarrays_to_parameters(list(load_initial_arrays().values())),
         on_fit_config_fn=lambda server_round: {"base_version": server_round - 1},
     )

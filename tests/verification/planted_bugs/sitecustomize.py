@@ -23,7 +23,7 @@ def plant_double_count():
     """Add a round's first sum to the model twice. The manifest stays correct."""
     from lomara.core.updates import commit as updates
 
-    original = updates._add_sum
+    original = updates.append_sum
 
     def add_sum_twice(state, job, report, leases):
         original(state, job, report, leases)
