@@ -84,6 +84,10 @@ def get_rounding_steps(version: VersionRecord) -> dict[str, float]:
     return (version.manifest.get("rounding") or {}).get("steps", {})
 
 
+def get_keyframe_steps(version: VersionRecord) -> dict[str, float]:
+    return (version.manifest.get("rounding") or {}).get("keyframe_steps") or {}
+
+
 def is_statistic(spec: Json, name: str) -> bool:
     patterns = ("*running_mean", "*running_var", *spec["optimizer"]["buffer_tensors"])
     return any(fnmatchcase(name, pattern) for pattern in patterns)
@@ -130,7 +134,12 @@ class TaskReference:
         return any(fnmatchcase(name, x) for x in self._spec.get("head_tensors", ()))
 
     def _get_base(self, name: str, update: Update) -> np.ndarray:
-        return self._versions[update.base_version].tensors[name]
+        """A lease of version 0 trains the keyframe, if version 1 has `keyframe_steps`."""
+        base = self._versions[update.base_version].tensors[name]
+        step = get_keyframe_steps(self._versions[1]).get(name)
+        if update.base_version > 0 or step is None:
+            return base
+        return (step * np.rint(base / step)).astype(base.dtype)
 
     def _compute_tensor(self, name: str, previous: np.ndarray, updates: list[Update]) -> np.ndarray:
         if name in (*self._spec.get("frozen_tensors", ()), *self._spec.get("local_tensors", ())):

@@ -10,6 +10,7 @@ HELD_OUT_SITES = {"east": ("east-0",)}  # Only some cases have them.
 HELD_OUT_EVALUATORS = (*SITES["south"], *HELD_OUT_SITES["east"])
 ARRAY_SHAPES = {"counts": [2, 50], "moments": [3]}
 SCALAR_NAMES = ("loss", "accuracy", "prevalence")
+TABLE_SIZE = 4096
 
 Tensors = dict[str, np.ndarray]
 
@@ -28,7 +29,7 @@ def create_model(seed: int, task: str) -> Tensors:
         "weight": trunk.standard_normal((30, 50), np.float32),
         "bias": trunk.standard_normal(7),
         "codebook": trunk.standard_normal(5, np.float32),
-        "table": trunk.standard_normal(4096, np.float32),
+        "table": trunk.standard_normal(TABLE_SIZE, np.float32),
         "norm.running_mean": np.zeros(16, np.float32),
         "norm.running_var": np.ones(16, np.float32),
         "norm.num_batches_tracked": np.array(0),
