@@ -7,23 +7,26 @@ from lomara.cli.main import app
 from lomara.protocol.errors import LomaraError
 from lomara.runtime.paths import expand_path
 
+LOCAL_COMMANDS = (
+    "init --directory",
+    "verify",
+    "model pull task --output",
+    "bundle pull digest",
+    "simulate missing.toml --report",
+)
+
 
 @pytest.mark.parametrize(
-    "command",
+    ("command", "url"),
     [
-        "backup",
-        "restore",
-        "init --directory",
-        "verify",
-        "model pull task --output",
-        "bundle pull digest",
-        "simulate missing.toml --report",
+        *((command, "gs://bucket/x") for command in ("backup", "restore", *LOCAL_COMMANDS)),
+        *((command, "s3://bucket/x") for command in LOCAL_COMMANDS),
     ],
 )
-def test_command_refuses_a_url_and_writes_nothing(tmp_path, monkeypatch, command):
+def test_command_refuses_a_url_and_writes_nothing(tmp_path, monkeypatch, command, url):
     monkeypatch.chdir(tmp_path)
-    with pytest.raises(LomaraError, match="'gs://bucket/x' is not a local path"):
-        CliRunner().invoke(app, [*command.split(), "gs://bucket/x"], catch_exceptions=False)
+    with pytest.raises(LomaraError, match=f"'{url}' is not a local path"):
+        CliRunner().invoke(app, [*command.split(), url], catch_exceptions=False)
     assert list(tmp_path.iterdir()) == []
 
 

@@ -5,6 +5,7 @@ from collections import Counter, defaultdict
 import msgspec
 
 from deterministic.invariants import validate_state
+from lomara.core.commands import UpdateTask
 from lomara.core.context import Context
 from lomara.core.machine import apply_command
 from lomara.core.observer import StateObserver
@@ -21,6 +22,8 @@ class Auditor:
         self._machines = machines
         self._terms = {}
         self._read_versions = Counter()
+        self._acknowledged_limits = {}  # The max_staleness before a change, by task and lease.
+        self.exempt_update_count = 0  # Those that exceed their version's max_staleness.
         self.answers = {}  # Whether it was a receipt, by lease.
         self.digests = defaultdict(list)  # Of each task's versions.
         self.published = defaultdict(Counter)  # Occurrences of each lease, by task.
@@ -33,21 +36,31 @@ class Auditor:
     def record_batch(self, batch):
         self.batches.append(batch)
         for command in decode_batch(batch):
+            # A publication also applies the changes for the next version.
+            specs = {name: task.spec for name, task in self.state.tasks.items()}
+            if isinstance(command, UpdateTask) and "max_staleness" in command.changes:
+                self._record_acknowledged_limits(self.state.tasks[command.task])
             apply_command(self._context, command)
             if self.state.is_root:
-                self._check_new_versions()
+                self._check_new_versions(specs)
         self._context.orders.clear()
         validate_state(self.state)
         for blob_id in self.state.blobs:
             assert self.find_copies(blob_id), f"referenced blob {blob_id} is on no disk"
 
-    def _check_new_versions(self):
+    def _record_acknowledged_limits(self, task):
+        """The open round keeps its acknowledged updates if max_staleness is lowered."""
+        for entry in self.state.jobs[task.job].open_round.entries:
+            key = (task.spec.name, entry.lease)
+            self._acknowledged_limits.setdefault(key, task.spec.max_staleness)
+
+    def _check_new_versions(self, specs):
         for name, task in self.state.tasks.items():
             for version in task.versions[len(self.digests[name]) :]:
                 assert version.number == len(self.digests[name])
                 self.digests[name].append(version.digest)
                 if version.number:
-                    self._check_contents(task.spec, version)
+                    self._check_contents(specs[name], version)
 
     def _check_contents(self, spec, version):
         """A model's contents are the weight of each lease that was really added into it."""
@@ -60,7 +73,10 @@ class Auditor:
             assert abs(actual[lease_id] - entry["weight"]) < 1e-9
             index = [member.task for member in terms.members].index(spec.name)
             staleness = version.number - 1 - terms.base_versions[index]
-            assert entry["staleness"] == staleness <= spec.max_staleness
+            assert entry["staleness"] == staleness
+            if staleness > spec.max_staleness:
+                assert staleness <= self._acknowledged_limits.get((spec.name, lease_id), 0)
+                self.exempt_update_count += 1
             self.published[spec.name][lease_id] += 1
 
     def record_grant(self, lease_id, terms):

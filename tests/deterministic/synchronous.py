@@ -59,7 +59,6 @@ class SynchronousCluster(Cluster):
             changes = [
                 [ChangeTask(name, "pause"), ChangeTask(name, "resume")],
                 [UpdateTask(name, {"min_updates": generator.randint(1, 3)})],
-                # A lower limit would not apply to the updates that already have a receipt.
                 [UpdateTask(name, {"max_staleness": 2})],
                 [SplitJob([[member] for member in FAMILY[:2]])],
             ]
