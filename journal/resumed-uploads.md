@@ -40,9 +40,10 @@ It compares a digest of the policy's rules for that lease. It saves each worker'
 
 The release's `rolling` run failed on overloaded cores, and was not repeated. An earlier one with 480 boxes lost 3% of the leases in flight.
 
-A later repetition of `none`, `rolling` and `flap` shared four saturated cores, and was read during its drain, so it has no shares. Of the leases that
+A later repetition of `none`, `rolling` and `flap` shared four saturated cores, and was first read during its drain. Of the leases that
 had ended after the warm-up, none had expired or been revoked in `none` (3,429 ended in all). In `rolling` (3,328), one was revoked: it had been suspended while the tasks
 arrived, and ended before the first restart. In `flap` (2,742), 4 were revoked and 3 expired. 7, 18 and 11 uploads had no recorded receipt yet, and the longest leases were still running.
+`none` then finished: it lost 0 of 3,410 leases, with a worst share and useful share of 0.957.
 
 13 of the 21 leases that `flap` still lost had a complete upload, most of them short ones without a checkpoint. In the one that was traced, two
 long uploads left the box no idle uplink with which to send it again.
