@@ -16,7 +16,6 @@ A box gives a task one update for each version, and a lease had a fixed amount o
 | A private task | The box divides and reports nothing. | A factor from the grants, which is wrong for a trainer that ignores them. |
 
 A trainer that reads the attribute and does another amount is weighted wrongly until it sets `TrainResult.work_fraction`.
-An update that is in progress while `buffer_tensors` changes is divided by the earlier patterns.
 
 ## The policy
 

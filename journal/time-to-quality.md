@@ -11,7 +11,7 @@ a run of plain FedAvg with another seed, which reached it in round 12. A token b
 - **BBR** took the bucket's burst for the link's rate, and retransmitted half of the bytes. A patch of 1.1 MB took 4.8 s at 5 Mbps. The links now use CUBIC.
 - **NVFlare's defaults finished no round of float32** in 9 minutes: it sends a chunk again after 5 s, and the copies fill the link. With a timeout of 300 s a round takes 155 s, as Flower's does.
   But each of its clients then reached about 1,000 threads within 15 minutes, and four runs at once used up the machine's 32,768 process IDs. No such run reached the target. Run that system alone.
-- **A Flower client exits** when an outage resets its connection, so the benchmark starts it again.
+- **A Flower client exits** when an outage resets its connection, so the benchmark starts it again. While its server required all eight clients, three runs with outages each waited 900 s for a round; now half are enough.
 - NVFlare's 8-bit and 4-bit filters need a GPU, and were not run.
 
 ## Wrong guesses
