@@ -5,6 +5,11 @@ The testers, all models, had no time for these. None was repeated with a control
 ## Seen once
 
 - The 79 kB workload costs the workers [29% more](inline-leases.md#results) than at `9d0441e`, in three alternating runs. No control isolates the cause.
+- A real `national` run of 1,500 boxes on 8 cells missed the share for 34 of 200 tasks, on an overloaded machine.
+- A real elastic synchronous workload had a share of 0.85, against 0.89 in simulation.
+- With a worker paused, tasks that needed all four test boxes stalled for 42 and 45 s. Those boxes have a timeout of 40 s; real agents were not tried.
+- A profile of a rotated authority gets only "Remote end closed connection without response", and `rotate start` does not mention its wait of 10 minutes.
+- One `backup prune` of an S3 store took 55 s under load.
 - A cancelled member is still charged for inherited leases. Its sibling's `window_share` was 0.61 to 0.87 over 120 s.
 - A grant's `commit_wall_time` fell while its task was stopped, probably a repeated grant with a new timestamp.
 - With expired certificates, `cluster members` says only "unreachable".
@@ -17,6 +22,8 @@ The testers, all models, had no time for these. None was repeated with a control
 
 ## From reading
 
+- Workload files have no `target_updates`, so `bench workload` and `bench faults` never reach a round with one commit.
+- A submission does not name the sites of other cells that will withhold a metric.
 - A restarted agent does not wait for earlier receipts. With random kills, 64 published updates had no wrong residual.
 - After a split, inherited uploads are sized by one group's model.
 - `replace --host` keeps the old `listen_host`, unless it is a loopback address: a real run changed that one.
