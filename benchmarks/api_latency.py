@@ -1,6 +1,6 @@
 """Time every API route on a follower, and every dashboard view in Chromium.
 
-    export PYTHONPATH=tests OPENBLAS_NUM_THREADS=1
+    export OPENBLAS_NUM_THREADS=1
     python benchmarks/api_latency.py --profile .lomara/operator
     python benchmarks/api_latency.py --box-count 120000 --task-count 140
 
@@ -23,14 +23,6 @@ from pathlib import Path
 
 import aiohttp
 import msgspec
-from api.cluster import (
-    OPERATOR,
-    create_model,
-    create_spec,
-    iterate_chunks,
-    start_api_cluster,
-    wait_until,
-)
 from playwright.async_api import async_playwright
 
 from lomara.coordinator.dashboard import recent_shares
@@ -45,6 +37,14 @@ from lomara.protocol.enrolment import decode_site_token
 from lomara.runtime.process import tune_process
 from lomara.security.certificates import create_private_key, create_signing_request
 from lomara.security.profile import load_profile
+from lomara.testing.api_cluster import (
+    OPERATOR,
+    create_model,
+    create_spec,
+    iterate_chunks,
+    start_api_cluster,
+    wait_until,
+)
 
 REPEAT_COUNT = 5
 BOXES_PER_SITE = 300

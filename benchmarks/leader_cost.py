@@ -1,6 +1,6 @@
 """Measure the leader's CPU time per lease, and how fast it fills the slots of a large fleet.
 
-    PYTHONPATH=src:tests taskset -c 0-3 python benchmarks/leader_cost.py
+    taskset -c 0-3 python benchmarks/leader_cost.py
 
 Three real coordinators with etcd serve the `headroom` workload: 120,000 boxes on 84 mock workers,
 and 140 tasks that are submitted through the API. Then 40% of the boxes reconnect, and then the
@@ -29,7 +29,6 @@ import uvloop
 from headroom_variants import create_headroom_workload
 from mock_cell import CellCounters, run_mock_cell
 from msgspec.structs import replace
-from support.waiting import wait_until_async as wait_until
 
 from lomara.config import NodeSpec
 from lomara.deployment.initialize import create_cluster
@@ -43,6 +42,7 @@ from lomara.simulation.models import ModelCatalog
 from lomara.simulation.population import Population
 from lomara.simulation.site_cells import divide_sites
 from lomara.simulation.workload import Scale, create_task_spec, load_workload
+from lomara.testing.waiting import wait_until_async as wait_until
 
 COORDINATORS = ("node0", "node1", "node2")
 # (aggregators, workers on each), without and with gateways.

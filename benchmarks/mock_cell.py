@@ -10,7 +10,6 @@ import time
 from functools import partial
 
 import uvloop
-from api.cluster import MemoryWorker, wait_until
 from mock_fleet import MockFleet, MockGateway, MockWorker
 
 from lomara.agent.site.egress import EgressLog
@@ -23,6 +22,8 @@ from lomara.protocol.gateways import get_gateway_node_name
 from lomara.protocol.link import WorkerInfo
 from lomara.runtime.concurrency import run_with_background
 from lomara.runtime.process import tune_process
+from lomara.testing.api_cluster import wait_until
+from lomara.testing.mocks import MemoryWorker
 from lomara.transport.server import BulkServer
 
 GATEWAYS_PER_SITE = 2

@@ -1,7 +1,7 @@
 """Test accuracy of the digits example's CNN with BatchNorm, if every update has one staleness.
 
 It uses the production encoding and aggregation, without a cluster.
-Run: PYTHONPATH=tests python benchmarks/stale_batchnorm.py
+Run: python benchmarks/stale_batchnorm.py
 """
 
 import argparse
@@ -12,10 +12,10 @@ from types import SimpleNamespace
 
 import numpy as np
 import torch
-from support.stale_rounds import StaleRounds
 
 from lomara.protocol.tasks import OptimizerSpec
 from lomara.protocol.tensors import serialize_tensors
+from lomara.testing.stale_rounds import StaleRounds
 from lomara.trainer import Model
 
 VERSION_COUNT = 60

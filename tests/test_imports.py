@@ -41,6 +41,7 @@ LAYERS = (
     "simulation",
     "cli",
     "__main__",
+    "testing",
 )
 DETERMINISTIC_LAYERS = (
     "protocol",
@@ -68,11 +69,11 @@ def get_layer(module: str) -> str:
     return module.split(".")[1] if module.startswith("lomara.") else module
 
 
-def list_imports() -> set[tuple[str, str]]:
+def list_imports(directory: Path = PACKAGE) -> set[tuple[str, str]]:
     """Return (importing module, imported name) for every import, also inside functions."""
     imports = set()
-    for path in set(PACKAGE.rglob("*.py")) - {PACKAGE / "__init__.py"}:
-        module = ".".join(path.relative_to(PACKAGE.parent).with_suffix("").parts)
+    for path in set(directory.rglob("*.py")) - {PACKAGE / "__init__.py"}:
+        module = ".".join(path.relative_to(directory.parent).with_suffix("").parts)
         for node in ast.walk(ast.parse(path.read_text())):
             if isinstance(node, ast.Import):
                 imports |= {(module, alias.name) for alias in node.names}
@@ -154,15 +155,27 @@ def test_box_and_cli_import_without_any_extra() -> None:
     subprocess.run([sys.executable, "-c", IMPORT_BOX_MODULES, *blocked], check=True)
 
 
-def test_every_benchmark_imports() -> None:
+def test_every_benchmark_imports_without_the_tests() -> None:
     names = sorted(path.stem for path in (ROOT / "benchmarks").glob("*.py"))
-    search_path = os.pathsep.join([str(ROOT / "benchmarks"), str(ROOT / "tests")])
 
     subprocess.run(
         [sys.executable, "-c", f"import {', '.join(names)}"],
-        env=os.environ | {"PYTHONPATH": search_path},
+        env=os.environ | {"PYTHONPATH": str(ROOT / "benchmarks")},
         check=True,
     )
+
+
+def test_no_benchmark_or_experiment_imports_from_the_tests() -> None:
+    test_packages = {"tests"} | {path.name for path in (ROOT / "tests").iterdir() if path.is_dir()}
+    violations = [
+        (module, name)
+        for directory in (ROOT / "benchmarks", ROOT / "experiments")
+        for module, name in list_imports(directory)
+        if (package := name.partition(".")[0]) in test_packages
+        and not (ROOT / module.replace(".", "/")).with_name(f"{package}.py").exists()
+    ]
+
+    assert violations == [], "shared fixtures belong in lomara.testing"
 
 
 def test_only_the_clock_computes_with_time_scale() -> None:

@@ -1,6 +1,6 @@
 """Charges the leader the cost of logging effects. See journal/effect-log.md.
 
-    LOMARA_EFFECTS=all PYTHONPATH=experiments/effect_log:tests python benchmarks/leader_cost.py
+    LOMARA_EFFECTS=all PYTHONPATH=experiments/effect_log python benchmarks/leader_cost.py
 
 The coordinators still replay commands. A batch is padded, so that the leader pays for the bytes of
 its effects. Every mode records the observer notifications, which a follower's scheduler needs.

@@ -4,10 +4,10 @@ import math
 
 import numpy as np
 import pytest
-from support.stale_rounds import StaleRounds
 
 from lomara.protocol.tasks import OptimizerSpec
 from lomara.protocol.tensors import serialize_tensors
+from lomara.testing.stale_rounds import StaleRounds
 
 # By staleness: the limit on learning_rate times the fraction of the error that a lease removes.
 GAIN_LIMITS = {

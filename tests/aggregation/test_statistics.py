@@ -4,12 +4,12 @@ from collections import Counter
 
 import numpy as np
 import pytest
-from support.stale_rounds import StaleRounds
 
 from lomara.aggregation import compose_model, extract_member
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.tasks import Member, OptimizerSpec
 from lomara.protocol.tensors import DTYPES, encode_update, serialize_tensors, view_tensors
+from lomara.testing.stale_rounds import StaleRounds
 
 OPTIMIZER_NAMES = ("fedavg", "fedavgm", "fedadam")
 

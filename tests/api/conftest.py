@@ -2,9 +2,9 @@ import math
 
 import pytest
 
-from api.cluster import start_api_cluster
 from lomara.coordinator.api import arrivals, local_handlers
 from lomara.coordinator.replication import driver
+from lomara.testing.api_cluster import start_api_cluster
 
 
 @pytest.fixture

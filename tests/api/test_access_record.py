@@ -6,7 +6,6 @@ import threading
 import msgspec
 import pytest
 
-from api.cluster import COORDINATORS, wait_until
 from lomara.config import load_node_config
 from lomara.coordinator import access_recorder
 from lomara.coordinator.replication.driver import Driver
@@ -15,6 +14,7 @@ from lomara.core.commands import EnrolBox, SetRevoked, SetSiteRules
 from lomara.protocol import api, routes
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.site_api import Approval, SiteRules
+from lomara.testing.api_cluster import COORDINATORS, wait_until
 
 
 @pytest.fixture(autouse=True)

@@ -3,10 +3,10 @@
 import numpy as np
 import pytest
 
-from api.cluster import create_spec
 from lomara.protocol import routes
 from lomara.protocol.tasks import OptimizerSpec
 from lomara.protocol.tensors import serialize_tensors
+from lomara.testing.api_cluster import create_spec
 
 MODEL = bytes(serialize_tensors({"0": np.zeros(4, np.float32), "1": np.ones(4, np.float32)}))
 

@@ -6,10 +6,10 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from api.cluster import create_spec
 from lomara.client.specs import compare_specs
 from lomara.protocol import routes
 from lomara.protocol.merge_patches import apply_change
+from lomara.testing.api_cluster import create_spec
 
 SPEC = create_spec(scalars=("auc", "error"), best_metric="auc", best_mode="max")
 

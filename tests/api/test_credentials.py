@@ -3,11 +3,11 @@
 import pytest
 from support.enrolment import KEY, SIGNING, create_token, enrol_box
 
-from api.cluster import OPERATOR, SITE_ADMIN
 from lomara.protocol import link, routes
 from lomara.protocol.enrolment import SiteToken, decode_site_token, encode_site_token
 from lomara.protocol.errors import LomaraError
 from lomara.security.credentials import Credentials
+from lomara.testing.api_cluster import OPERATOR, SITE_ADMIN
 
 
 def save_credentials(directory, token, reply):

@@ -6,12 +6,12 @@ import aiohttp
 import pytest
 from yarl import URL
 
-from api.cluster import OPERATOR, wait_until
 from lomara.coordinator.api.calls import Call, Envelope
 from lomara.coordinator.dashboard import recent_shares
 from lomara.coordinator.dashboard.proxy import serve_dashboard
 from lomara.core.commands import AdvanceTime
 from lomara.protocol import routes
+from lomara.testing.api_cluster import OPERATOR, wait_until
 
 
 async def test_proxy_admits_one_login_and_only_the_dashboard_reads(api_cluster):

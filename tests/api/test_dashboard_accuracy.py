@@ -6,9 +6,16 @@ import pytest
 from support.status_scenarios import FAMILY, join_box
 
 from api.browser import open_dashboard, requires_chromium
-from api.cluster import MEMBER, OPERATOR, OTHER_MEMBER, SITE_ADMIN, create_spec, wait_until
 from lomara.protocol import link, routes
 from lomara.protocol.box import Release
+from lomara.testing.api_cluster import (
+    MEMBER,
+    OPERATOR,
+    OTHER_MEMBER,
+    SITE_ADMIN,
+    create_spec,
+    wait_until,
+)
 
 pytestmark = [pytest.mark.slow, requires_chromium]
 

@@ -8,10 +8,10 @@ import pytest
 from support.three_sites import ZERO_MODEL
 
 from api.browser import open_dashboard, requires_chromium
-from api.cluster import OPERATOR, SITE_ADMIN, create_spec, wait_until
 from lomara.core.commands import EnrolBox
 from lomara.core.site_state import Usage
 from lomara.protocol import link, routes
+from lomara.testing.api_cluster import OPERATOR, SITE_ADMIN, create_spec, wait_until
 
 pytestmark = [pytest.mark.slow, requires_chromium]
 

@@ -6,7 +6,6 @@ from aiohttp import web
 from yarl import URL
 
 from api.browser import open_dashboard, playwright, requires_chromium
-from api.cluster import MEMBER, OTHER_MEMBER, SITE_ADMIN, create_spec, wait_until
 from lomara.coordinator.dashboard.actions import ACTION_HEADER
 from lomara.coordinator.dashboard.proxy import serve_dashboard
 from lomara.protocol import link, routes
@@ -15,6 +14,7 @@ from lomara.protocol.bundles import compute_bundle_digest, pack_bundle
 from lomara.protocol.tensors import compute_digest
 from lomara.runtime.http import serve_application
 from lomara.security.identity import OPERATOR, Identity
+from lomara.testing.api_cluster import MEMBER, OTHER_MEMBER, SITE_ADMIN, create_spec, wait_until
 
 pytestmark = [pytest.mark.slow, requires_chromium]
 

@@ -6,9 +6,9 @@ from datetime import UTC, datetime
 import pytest
 
 from api.browser import open_dashboard, playwright, requires_chromium
-from api.cluster import MEMBER, create_spec, wait_until
 from lomara.protocol import api, link, routes
 from lomara.protocol.tasks import PrivacySpec
+from lomara.testing.api_cluster import MEMBER, create_spec, wait_until
 
 pytestmark = [pytest.mark.slow, requires_chromium]
 MARKUP = "<img src=x onerror=alert(1)><script>alert(2)</script>"

@@ -6,11 +6,11 @@ import msgspec
 import pytest
 
 from api.browser import open_dashboard, requires_chromium
-from api.cluster import MEMBER, create_spec, wait_until
 from lomara.cli.output import describe_metrics
 from lomara.client.tensorboard import list_scalars
 from lomara.protocol import routes
 from lomara.protocol.api import VersionInfo
+from lomara.testing.api_cluster import MEMBER, create_spec, wait_until
 
 DIVERGED = {"not_finite.loss": 1.0, "accuracy": 0.5}
 

@@ -5,12 +5,12 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from api.cluster import BOX, COORDINATORS, wait_until
 from lomara.client import Client
 from lomara.config import CLUSTER_FILE_NAME, ClusterFile, load_node_config
 from lomara.consensus.peers import get_advice_path
 from lomara.protocol import api, routes
 from lomara.runtime.toml import save_toml
+from lomara.testing.api_cluster import BOX, COORDINATORS, wait_until
 
 
 def count_audit_entries(cluster, action):

@@ -9,7 +9,6 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
-from api.cluster import wait_until
 from lomara.coordinator.replication import driver as driver_module
 from lomara.coordinator.replication import isolation
 from lomara.coordinator.replication.takeover import MIN_TAKEOVER_SECONDS
@@ -20,6 +19,7 @@ from lomara.protocol.health import WorkerHealth
 from lomara.protocol.link import LINK_PATH, WorkerInfo
 from lomara.protocol.values import Blob
 from lomara.security.identity import Identity
+from lomara.testing.api_cluster import wait_until
 
 CHECK_COUNT = 40
 

@@ -6,10 +6,10 @@ import time
 
 import pytest
 
-from api.cluster import MEMBER, create_spec, wait_until
 from lomara.coordinator.api import arrivals, forwarding
 from lomara.core.cluster import requests
 from lomara.protocol import api, bundles, routes
+from lomara.testing.api_cluster import MEMBER, create_spec, wait_until
 
 KEY_HEADERS = {api.IDEMPOTENCY_HEADER: "key"}
 FAMILY_KEYS = {"merge_family": "chest", "head_tensors": ("head",)}

@@ -6,10 +6,10 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from api.cluster import AGGREGATORS
 from lomara.protocol import link, routes
 from lomara.protocol.link_version import LINK_VERSION, encode_hello
 from lomara.security.identity import Identity
+from lomara.testing.api_cluster import AGGREGATORS
 
 NODE = Identity("node", AGGREGATORS[0])
 

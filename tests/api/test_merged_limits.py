@@ -3,7 +3,6 @@
 import numpy as np
 import pytest
 
-from api.cluster import AGGREGATORS, create_spec, wait_until
 from lomara.aggregation.blocks import SUM_METADATA
 from lomara.aggregation.composition import compose_model
 from lomara.aggregation.optimizers import aggregate_round
@@ -13,6 +12,7 @@ from lomara.protocol import link, routes
 from lomara.protocol.tasks import Member, OptimizerSpec
 from lomara.protocol.tensors import serialize_tensors, view_tensors
 from lomara.protocol.tensors.layout import get_header_size
+from lomara.testing.api_cluster import AGGREGATORS, create_spec, wait_until
 
 pytestmark = pytest.mark.slow
 

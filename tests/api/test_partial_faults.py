@@ -5,7 +5,6 @@ from unittest import mock
 
 import pytest
 
-from api.cluster import AGGREGATORS, create_model, wait_until
 from lomara.coordinator.api import transfers
 from lomara.coordinator.replication import isolation
 from lomara.core import blobs
@@ -15,6 +14,7 @@ from lomara.protocol.errors import LomaraError
 from lomara.protocol.link import LINK_PATH
 from lomara.security.credentials import Credentials
 from lomara.storage.peers import BlobPeers
+from lomara.testing.api_cluster import AGGREGATORS, create_model, wait_until
 from lomara.transport.connection import Connection
 
 

@@ -8,12 +8,12 @@ import ssl
 import aiohttp
 import pytest
 
-from api.cluster import OPERATOR
 from lomara.agent.connector import Connector
 from lomara.client.session import Session
 from lomara.coordinator.dashboard.proxy import serve_dashboard
 from lomara.protocol import routes
 from lomara.protocol.errors import LomaraError
+from lomara.testing.api_cluster import OPERATOR
 
 # Only the test's proxy receives this name, and it connects to nothing.
 COORDINATOR = "coordinator.invalid:7400"

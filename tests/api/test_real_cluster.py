@@ -2,9 +2,9 @@
 
 import pytest
 
-from api.cluster import create_model, create_spec
 from lomara.client import Client
 from lomara.protocol.errors import LomaraError
+from lomara.testing.api_cluster import create_model, create_spec
 
 
 def test_follower_serves_through_a_paused_leader_and_refuses_without_a_quorum(start_cluster):

@@ -8,11 +8,11 @@ import msgspec
 import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
-from api.cluster import BOX, MEMBER, OPERATOR, iterate_chunks
 from lomara.coordinator.api import access
 from lomara.coordinator.api.openapi import create_openapi_document
 from lomara.protocol import api, routes
 from lomara.protocol.errors import LomaraError
+from lomara.testing.api_cluster import BOX, MEMBER, OPERATOR, iterate_chunks
 
 REPOSITORY = Path(__file__).parents[2]
 

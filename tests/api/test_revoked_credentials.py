@@ -13,7 +13,6 @@ import pytest
 from msgspec.structs import replace
 from support.enrolment import create_token, enrol_box
 
-from api.cluster import AGGREGATORS, MEMBER, OPERATOR, wait_until
 from lomara.aggregator.access import AccessPolicy, Peer
 from lomara.config import CLUSTER_FILE_NAME
 from lomara.coordinator.api import local_handlers
@@ -27,6 +26,7 @@ from lomara.protocol.link_version import (
 from lomara.protocol.tensors import serialize_tensors
 from lomara.runtime.toml import save_toml
 from lomara.security.identity import Identity
+from lomara.testing.api_cluster import AGGREGATORS, MEMBER, OPERATOR, wait_until
 
 
 async def test_token_is_deleted_while_the_clock_is_ahead(api_cluster, monkeypatch):

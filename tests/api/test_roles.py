@@ -5,7 +5,6 @@ import dataclasses
 import msgspec
 import pytest
 
-from api.cluster import BOX, MEMBER, OPERATOR, OTHER_MEMBER, SITE_ADMIN, create_spec, wait_until
 from lomara.coordinator.access_recorder import AccessUpdate
 from lomara.coordinator.api.calls import Envelope
 from lomara.coordinator.api.routes import SERVED_ROUTES
@@ -15,6 +14,15 @@ from lomara.protocol.bundles import compute_bundle_digest, pack_bundle
 from lomara.protocol.enrolment import decode_site_token, decode_user_token
 from lomara.security.certificates import create_private_key, create_signing_request
 from lomara.security.identity import Identity
+from lomara.testing.api_cluster import (
+    BOX,
+    MEMBER,
+    OPERATOR,
+    OTHER_MEMBER,
+    SITE_ADMIN,
+    create_spec,
+    wait_until,
+)
 
 CALLERS = {
     "operator": OPERATOR,

@@ -4,10 +4,10 @@ import asyncio
 
 import msgspec
 
-from api.cluster import create_model, create_spec, wait_until
 from lomara.coordinator.api import uploads
 from lomara.protocol import api, routes
 from lomara.storage.peers import BlobPeers
+from lomara.testing.api_cluster import create_model, create_spec, wait_until
 
 
 async def test_health_check_names_an_upload_until_it_is_answered(api_cluster, monkeypatch):

@@ -3,8 +3,8 @@ import weakref
 
 import pytest
 
-from api.cluster import wait_until
 from lomara.coordinator.replication import driver as driver_module
+from lomara.testing.api_cluster import wait_until
 
 pytestmark = pytest.mark.slow
 

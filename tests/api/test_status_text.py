@@ -6,11 +6,18 @@ from support.lease_states import create_lease
 from support.scenario import Scenario
 from support.status_scenarios import FAMILY, join_box
 
-from api.cluster import CAPACITY, MEMBER, OPERATOR, OTHER_MEMBER, create_spec, wait_until
 from lomara.coordinator.api.operations.sites import _describe_box
 from lomara.core.commands import ChangeSlices
 from lomara.protocol import link, routes
 from lomara.protocol.box import Release
+from lomara.testing.api_cluster import (
+    CAPACITY,
+    MEMBER,
+    OPERATOR,
+    OTHER_MEMBER,
+    create_spec,
+    wait_until,
+)
 
 
 def get_share(cluster):

@@ -4,7 +4,6 @@ import asyncio
 import socket
 import ssl
 
-from api.cluster import wait_until
 from lomara.coordinator.replication import leader_probe, takeover
 from lomara.coordinator.replication.leader_probe import is_listening
 from lomara.coordinator.replication.takeover import (
@@ -13,6 +12,7 @@ from lomara.coordinator.replication.takeover import (
     MIN_TAKEOVER_SECONDS,
     TakeoverTimeout,
 )
+from lomara.testing.api_cluster import wait_until
 
 
 def test_slowing_leader_is_awaited_longer_until_it_recovers():

@@ -7,11 +7,17 @@ import msgspec
 import numpy as np
 import pytest
 
-from api.cluster import AGGREGATORS, create_model, create_spec, iterate_chunks, wait_until
 from lomara.coordinator.api import transfers
 from lomara.leadership.controller import Controller
 from lomara.protocol import api, routes
 from lomara.protocol.tensors import MAX_MODEL_BYTES, compute_digest, serialize_tensors
+from lomara.testing.api_cluster import (
+    AGGREGATORS,
+    create_model,
+    create_spec,
+    iterate_chunks,
+    wait_until,
+)
 
 LARGE_MODEL = create_model(element_count=transfers.CHUNK_BYTES)  # Just over four chunks.
 

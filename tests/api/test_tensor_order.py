@@ -5,10 +5,10 @@ from collections import OrderedDict
 import numpy as np
 import pytest
 
-from api.cluster import create_spec
 from lomara.client.models import encode_model
 from lomara.protocol import routes
 from lomara.protocol.tensors import compute_digest, description, serialize_tensors
+from lomara.testing.api_cluster import create_spec
 
 ARRAYS = {name: np.full(2, index, np.float32) for index, name in enumerate("abc")}
 

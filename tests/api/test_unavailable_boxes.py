@@ -5,7 +5,6 @@ from msgspec.structs import replace
 from support.leader import Leader
 
 from api.browser import open_dashboard, requires_chromium
-from api.cluster import CAPACITY, MEMBER, create_spec, wait_until
 from lomara.coordinator.api.stalls import describe_stall
 from lomara.core.commands import SetSiteRules, SubmitTask
 from lomara.core.site_state import Bundle
@@ -14,6 +13,7 @@ from lomara.protocol.box import Hello, Release
 from lomara.protocol.site_api import Approval, SiteRules
 from lomara.protocol.tasks import ModelInfo
 from lomara.protocol.values import Blob
+from lomara.testing.api_cluster import CAPACITY, MEMBER, create_spec, wait_until
 
 DIGEST = "a" * 64
 SITES = {"a": "north", "b": "north", "c": "north", "d": "south", "e": "south"}

@@ -2,11 +2,11 @@
 
 import pytest
 
-from api.cluster import create_spec, wait_until
 from lomara.coordinator.api import archives as archiver
 from lomara.core.commands import ChangeTask, SetUnreadableBlobs
 from lomara.core.tasks import archives, retention
 from lomara.protocol import routes
+from lomara.testing.api_cluster import create_spec, wait_until
 
 
 @pytest.fixture(autouse=True)

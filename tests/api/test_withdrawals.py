@@ -2,8 +2,8 @@
 
 import pytest
 
-from api.cluster import SITE_ADMIN, create_spec
 from lomara.protocol import routes
+from lomara.testing.api_cluster import SITE_ADMIN, create_spec
 
 pytestmark = pytest.mark.slow
 

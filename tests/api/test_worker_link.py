@@ -6,7 +6,6 @@ import time
 import aiohttp
 import pytest
 
-from api.cluster import AGGREGATORS, COORDINATORS, wait_until
 from lomara.aggregator.clock import ResponsiveClock
 from lomara.aggregator.discovery import (
     NO_QUORUM_SECONDS,
@@ -18,6 +17,7 @@ from lomara.config import load_node_config
 from lomara.coordinator.replication import driver
 from lomara.leadership.round_trips import RoundTripMonitor
 from lomara.protocol.link import BoxLeft, WorkerInfo
+from lomara.testing.api_cluster import AGGREGATORS, COORDINATORS, wait_until
 
 pytestmark = pytest.mark.slow
 

@@ -6,7 +6,6 @@ from pathlib import Path
 from unittest import mock
 
 import pytest
-from support.waiting import wait_until_async
 
 from lomara.agent.site import identity as site_identity
 from lomara.deployment.initialize import create_cluster, plan_nodes
@@ -15,6 +14,7 @@ from lomara.protocol.errors import LomaraError
 from lomara.security.certificates import BOX_LIFETIME, load_certificate
 from lomara.security.credentials import Credentials
 from lomara.security.identity import Identity
+from lomara.testing.waiting import wait_until_async
 
 
 def create_credentials(path: Path, role: str, lifetime: timedelta = BOX_LIFETIME):

@@ -7,10 +7,11 @@ from unittest import mock
 
 import pytest
 from support.gateways import Gateway
-from support.waiting import wait_until, wait_until_async
+from support.waiting import wait_until
 
 from lomara.agent.box import Box
 from lomara.protocol.box import Capacity
+from lomara.testing.waiting import wait_until_async
 
 pytestmark = pytest.mark.slow
 

@@ -9,7 +9,6 @@ from unittest import mock
 
 import pytest
 from support.gateway_updates import create_update
-from support.waiting import wait_until_async
 
 from lomara.aggregator.sums import SumDeferredError, SumWriter
 from lomara.gateway.policy import GatewayPolicy
@@ -17,6 +16,7 @@ from lomara.gateway.sums import GatewaySumWriter
 from lomara.gateway.update_store import HeldUpdates
 from lomara.protocol.link import MembersReserved, RoundDeadlines
 from lomara.storage import disk_threads
+from lomara.testing.waiting import wait_until_async
 
 LEASE_IDS = ["a:1", "b:1"]
 

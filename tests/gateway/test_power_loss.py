@@ -9,12 +9,12 @@ from unittest import mock
 import pytest
 from support.gateway_leases import start_leases, wait_in_thread
 from support.gateways import submit_task
-from support.waiting import wait_until_async
 
 from lomara.gateway.policy import GatewayDirectory
 from lomara.gateway.service import _delete_unused_spools, _reassign_held_updates
 from lomara.gateway.update_store import HeldUpdates, UpdateRecord
 from lomara.protocol.errors import LomaraError
+from lomara.testing.waiting import wait_until_async
 from lomara.transport.messages import Continue, Upload
 from lomara.transport.pool import ConnectionPool, expect_reply
 

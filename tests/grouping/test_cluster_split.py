@@ -5,13 +5,13 @@ from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
-from support.waiting import wait_until_async
 
 from lomara.simulation.bench.workload import BenchOptions, run_workload
 from lomara.simulation.clock import WorkloadClock
 from lomara.simulation.faults.injector import FaultInjector
 from lomara.simulation.virtual.simulator import Simulator
 from lomara.simulation.workload import Scale, WorkloadEvent, load_workload
+from lomara.testing.waiting import wait_until_async
 from lomara.verification.history import BoxDown, FaultStart, LeaseStart, Recorder, VersionPublished
 from lomara.verification.report import create_report
 

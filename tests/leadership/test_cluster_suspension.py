@@ -13,11 +13,11 @@ from support.agent_cluster import (
 from support.agents import run_agent
 from support.policies import write_policy
 from support.sites import has_exited
-from support.waiting import wait_until_async
 
 from lomara.client import TaskSpec
 from lomara.simulation.bench.workload import BenchOptions, run_workload
 from lomara.simulation.workload import Scale, WorkloadEvent
+from lomara.testing.waiting import wait_until_async
 from lomara.verification.history import Ack, FaultStart, LeaseEnd, LeaseResume, LeaseSuspend
 
 pytestmark = pytest.mark.slow

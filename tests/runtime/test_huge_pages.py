@@ -3,9 +3,8 @@
 import asyncio
 from unittest import mock
 
-from api.cluster import wait_until
-
 from lomara.runtime import huge_pages
+from lomara.testing.api_cluster import wait_until
 
 
 async def test_collapse_repeats_only_after_growth_and_keeps_the_contents(monkeypatch):

@@ -7,11 +7,11 @@ import time
 import numpy as np
 import pytest
 from support.storage_nodes import StubConnection
-from support.waiting import wait_until_async
 
 from lomara.storage import spool
 from lomara.storage.buffers import BufferPool
 from lomara.storage.checkpoints import INDEX_FILE_NAME, UploadLabel
+from lomara.testing.waiting import wait_until_async
 
 DATA = memoryview(np.random.default_rng(0).bytes(1_000_003))
 MEMORY_SIZES = pytest.mark.parametrize("memory_bytes", [10**8, 0], ids=["memory", "file"])

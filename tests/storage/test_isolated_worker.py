@@ -5,12 +5,12 @@ import socket
 
 import pytest
 from support.storage_nodes import DATA, find_other_node, nodes
-from support.waiting import wait_until_async
 
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.tensors import compute_digest
 from lomara.storage import health, node_blobs
 from lomara.storage.peers import create_blob
+from lomara.testing.waiting import wait_until_async
 
 __all__ = ["nodes"]
 

@@ -8,7 +8,6 @@ from unittest import mock
 
 import pytest
 from support.storage_nodes import DATA, nodes
-from support.waiting import wait_until_async
 
 from lomara.aggregator import sums
 from lomara.aggregator.sums import ReplicatedSumStore, UnusableUpdatesError
@@ -20,6 +19,7 @@ from lomara.storage.blob_service import BlobService
 from lomara.storage.buffers import BufferPool, round_to_size_class
 from lomara.storage.incoming_copy import IncomingCopy
 from lomara.storage.peers import create_blob
+from lomara.testing.waiting import wait_until_async
 from lomara.transport.messages import Continue, PutBlob, PutStripe, PutStripedBlob, Received, Stored
 from lomara.transport.pool import ConnectionPool, expect_reply, receive_reply
 

@@ -9,7 +9,6 @@ from functools import partial
 
 import pytest
 from support.storage_nodes import DATA, StubConnection, find_other_node, nodes
-from support.waiting import wait_until_async
 
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.health import WorkerHealth
@@ -17,6 +16,7 @@ from lomara.protocol.link import CopyLost, ListBlobs
 from lomara.storage import disk_threads, file_io, health, node_blobs, peers, spool
 from lomara.storage.buffers import BufferPool
 from lomara.storage.disk_threads import MAX_ABANDONED_COUNT, DiskThreads
+from lomara.testing.waiting import wait_until_async
 
 __all__ = ["nodes"]
 

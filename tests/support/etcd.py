@@ -7,7 +7,6 @@ from pathlib import Path
 from typing import Any
 
 import msgspec
-from support.waiting import wait_until_async
 
 from lomara.config import NODE_FILE_NAME, SUPERVISOR_PORT, NodeConfig, load_node_config
 from lomara.consensus.binary import find_etcd
@@ -19,6 +18,7 @@ from lomara.consensus.peers import SupervisorClient, SupervisorStatus
 from lomara.deployment.local import LocalCluster
 from lomara.protocol.errors import LomaraError
 from lomara.runtime.toml import save_toml
+from lomara.testing.waiting import wait_until_async
 
 
 def write_etcd_wrapper(path: Path, script: str) -> Path:

@@ -9,7 +9,6 @@ from typing import Any, TypeVar
 
 import msgspec
 from aiohttp import web
-from support.waiting import wait_until_async
 
 from lomara.agent.box import Box
 from lomara.agent.connector import Connector
@@ -26,6 +25,7 @@ from lomara.protocol.box import (
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.tasks import Member
 from lomara.protocol.tensors import compute_digest
+from lomara.testing.waiting import wait_until_async
 from lomara.transport.connection import Connection
 from lomara.transport.messages import AnyRequest, Body, Continue, Download, Received, Upload
 from lomara.transport.server import BulkServer, send_pending_frames

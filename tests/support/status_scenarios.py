@@ -1,6 +1,6 @@
 """A merge family and its boxes, for tests of status texts."""
 
-from api.cluster import CAPACITY, wait_until
+from lomara.testing.api_cluster import CAPACITY, wait_until
 
 FAMILY = {"merge_family": "chest", "head_tensors": ("head",)}
 

@@ -1,10 +1,8 @@
 """Polling for a condition that other processes or tasks bring about."""
 
 import asyncio
-import inspect
 import time
 from collections.abc import Callable
-from typing import Any
 
 
 def wait_until(condition: Callable[[], object], timeout: float = 90, interval: float = 0.2) -> None:
@@ -12,20 +10,6 @@ def wait_until(condition: Callable[[], object], timeout: float = 90, interval: f
     while not condition():
         assert time.monotonic() < deadline, f"the condition is false after {timeout} s"
         time.sleep(interval)
-
-
-async def wait_until_async(
-    condition: Callable[[], Any], timeout: float, interval: float = 0.005
-) -> Any:
-    """Return the first true result of `condition`, which may return a coroutine."""
-    loop = asyncio.get_running_loop()
-    deadline = loop.time() + timeout
-    while True:
-        result = condition()
-        if result := await result if inspect.iscoroutine(result) else result:
-            return result
-        assert loop.time() < deadline, f"the condition is false after {timeout} s"
-        await asyncio.sleep(interval)
 
 
 async def run_ready_callbacks(iteration_count: int = 10) -> None:
