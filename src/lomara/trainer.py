@@ -98,7 +98,8 @@ class TrainResult:
     sample_count: int
     scalars: Scalars = field(default_factory=dict)
     # The steps taken, over the usual ones. None: as iterate_steps counted, or else
-    # context.work_fraction if the trainer read that, or else the usual work.
+    # context.work_fraction if the trainer read that and the task has a max_work_fraction over 1,
+    # or else the usual work.
     work_fraction: SupportsFloat | None = None
 
 

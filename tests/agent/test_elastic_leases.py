@@ -74,6 +74,26 @@ async def test_only_parameters_are_divided_by_the_work_done(worker, tmp_path, en
     assert ELASTIC_FEATURE in hello.capacity.features
 
 
+@pytest.mark.parametrize(
+    ("entry", "expected", "reported_fraction"),
+    [
+        ("round_to_epochs", (20, 20, 1.0), None),
+        ("read_fraction", (5, 5, 1.0), None),
+        ("iterate", (20, 5, 0.25), 0.25),
+    ],
+)
+async def test_task_without_max_work_fraction_divides_only_by_measured_work(
+    worker, tmp_path, entry, expected, reported_fraction
+):
+    """Release 9d0441e has min_work_fraction, and sends the plain delta of every trainer."""
+    fields = {"work_fraction": 0.25, "work_bounds": WorkBounds(0.25, 1.0)}
+    async with run_site(worker, write_policy(tmp_path, f"elastic_trainers:{entry}")):
+        release = await run_lease(worker, "box:1", **fields)
+
+    assert get_sent_values(worker, "box:1") == expected
+    assert release.work_fraction == reported_fraction
+
+
 async def test_lease_without_bounds_sends_its_plain_delta_and_no_new_field(worker, tmp_path):
     async with run_site(worker, write_policy(tmp_path, "elastic_trainers:iterate")):
         await run_lease(worker, "box:1", work_fraction=0.5)

@@ -31,6 +31,10 @@ def read_fraction(model: Model, context: TaskContext) -> TrainResult:
     return add_steps(model, round(USUAL_STEP_COUNT * context.work_fraction))
 
 
+def round_to_epochs(model: Model, context: TaskContext) -> TrainResult:
+    return add_steps(model, USUAL_STEP_COUNT * max(1, round(context.work_fraction)))
+
+
 def ignore_fraction(model: Model, context: TaskContext) -> TrainResult:
     logging.getLogger(__name__).warning("training with %s", context)
     return add_steps(model, USUAL_STEP_COUNT)

@@ -67,7 +67,7 @@ class Execution:
         self._trainer = trainer
         self._request = request
         self._member_error: Exception | None = None  # The first one.
-        self._work_fractions: list[float] = []  # Of each successful call, if the lease is elastic.
+        self._work_fractions: list[float] = []  # Of each successful call whose work is known.
         self._is_work_fixed = False
         self._directory = Path(request.lease_directory)
         self._base = map_file(self._directory / MODEL_FILE_NAME)
@@ -232,7 +232,8 @@ class Execution:
 
     def _record_work(self, meter: WorkMeter | None, result: TrainResult | MergedResult) -> None:
         if meter is not None and result.sample_count:
-            self._work_fractions.append(meter.measure_fraction(result.work_fraction))
+            if (fraction := meter.measure_fraction(result.work_fraction)) is not None:
+                self._work_fractions.append(fraction)
             self._is_work_fixed |= not meter.is_adjustable
 
     def _load_stored_tensors(self, task: str) -> dict[str, Array]:
@@ -291,7 +292,7 @@ class Execution:
             self._select_scalars({x: item for x, item in result.scalars.items() if counts.get(x)}),
             self._convert_affinity(result) if request.measure_affinity else None,
             counts,
-            work_fraction,
+            work_fraction if self._work_fractions else None,
             self._is_work_fixed,
         )
 

@@ -96,8 +96,11 @@ class WorkMeter:
             yield step
             step += 1
 
-    def measure_fraction(self, reported_fraction: SupportsFloat | None) -> float:
-        """Return the work done. reported_fraction is the result's, in units of the usual steps."""
+    def measure_fraction(self, reported_fraction: SupportsFloat | None) -> float | None:
+        """Return the work done, or None if it is unknown.
+
+        reported_fraction is the result's, in units of the usual steps.
+        """
         if reported_fraction is not None:
             fraction = float(reported_fraction) * self._member_count
             if not _MIN_REPORTED_FRACTION <= fraction < math.inf:
@@ -106,8 +109,14 @@ class WorkMeter:
             fraction = self._step_count / self._nominal_count
             if self._open_loop_count:  # A nominal lease would have left the loop there too.
                 fraction = max(fraction, 1.0)
+        elif not self.is_fraction_read:
+            fraction = 1.0
+        elif self._bounds.max_fraction > 1:
+            fraction = self._granted_fraction
         else:
-            fraction = self._granted_fraction if self.is_fraction_read else 1.0
+            # The trainer may round or only log the fraction. A task accepts the assumption that it
+            # does not by setting max_work_fraction, which no task of an earlier release has.
+            return None
         return min(fraction, self._bounds.max_fraction)
 
 

@@ -57,7 +57,7 @@ class UpdateSummary(Struct):
     scalars: TaskScalars
     affinity: Affinity | None
     member_sample_counts: MemberSampleCounts = {}
-    work_fraction: PositiveFloat = 1.0  # The divisor of its deltas.
+    work_fraction: PositiveFloat | None = None  # The divisor of its deltas, if any.
     is_work_fixed: bool = False  # The trainer did not follow its work limit.
 
 
