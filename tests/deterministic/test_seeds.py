@@ -1,10 +1,15 @@
 """A failing seed replays with `pytest 'tests/deterministic/test_seeds.py' -k SEED`."""
 
 import os
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
 from deterministic.cluster import run_seed
+from deterministic.digests import CLUSTER_CLASSES
 from lomara.coordinator.replication import term
 from lomara.leadership import controller
 from lomara.protocol.link import LINK_HEARTBEAT_SECONDS
@@ -25,6 +30,24 @@ def test_promises_hold_under_seeded_faults(seed):
 
 def test_seed_replays_the_same_log():
     assert run_seed(1).store.batches == run_seed(1).store.batches
+
+
+def read_log_digests(hash_seed):
+    return subprocess.check_output(
+        [sys.executable, "-m", "deterministic.digests", "0"],
+        cwd=Path(__file__).parents[1],
+        env=os.environ | {"PYTHONHASHSEED": str(hash_seed)},
+        text=True,
+    ).splitlines()
+
+
+@pytest.mark.slow
+def test_seed_replays_the_same_logs_with_another_hash_seed():
+    with ThreadPoolExecutor() as pool:
+        first, second = pool.map(read_log_digests, (1, 2))
+
+    assert len(first) == len(CLUSTER_CLASSES)
+    assert first == second
 
 
 @pytest.mark.slow

@@ -459,7 +459,7 @@ class Controller:
             if nodes := self.health.list_alternative_nodes(linked):
                 directory.has_alternative_node = True
                 directory.overdue_sum_sizes = self.health.list_overdue_sizes(nodes)
-        recipients = self._new_links if directory == self._directory else self.state.workers
+        recipients = sorted(self._new_links) if directory == self._directory else self.state.workers
         for worker_name in recipients:
             context.orders[worker_name].insert(0, directory)
         if directory.gateways:

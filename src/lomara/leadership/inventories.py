@@ -53,7 +53,8 @@ class InventoryMonitor:
     def __init__(self, context: Context) -> None:
         self._context = context
         self._state = context.state
-        self._disks: defaultdict[str, _Disk] = defaultdict(_Disk)  # By node.
+        # By node. A lookup inserts, also in the order of a set, so results sort the keys.
+        self._disks: defaultdict[str, _Disk] = defaultdict(_Disk)
         self._unlogged_versions: list[UnloggedVersion] | None = None
 
     def record_connection(self, worker: WorkerInfo) -> None:
@@ -89,7 +90,7 @@ class InventoryMonitor:
         """Return the sorted names of those of `workers` that have a link, by node."""
         return {
             node: names
-            for node, disk in self._disks.items()
+            for node, disk in sorted(self._disks.items())
             if (names := sorted(name for name in disk.linked_workers if name in workers))
         }
 
@@ -152,8 +153,8 @@ class InventoryMonitor:
             if any(task is item.task for task in tasks):
                 nodes_by_file = {
                     blob_id: node
-                    for node, disk in self._disks.items()
-                    for blob_id in disk.file_ids
+                    for node, disk in sorted(self._disks.items())
+                    for blob_id in sorted(disk.file_ids)
                     if item.may_own_file(self._state, blob_id)
                 }
                 descriptions.append(item.describe_recovery(nodes_by_file))
@@ -186,7 +187,7 @@ class InventoryMonitor:
     def find_unverified_files(self) -> dict[str, list[str]]:
         """Return the nodes that have a file which is not a copy, by blob ID."""
         nodes_by_blob: dict[str, list[str]] = {}
-        for node, disk in self._disks.items():
+        for node, disk in sorted(self._disks.items()):
             for blob_id in sorted(disk.unverified_ids):
                 if (blob := self._state.blobs.get(blob_id)) and node not in blob.copies:
                     nodes_by_blob.setdefault(blob_id, []).append(node)
