@@ -26,13 +26,21 @@ from lomara.protocol.link import Update
 from lomara.protocol.quantization import create_quantization
 from lomara.protocol.tensors import compute_digest, parse_layout, serialize_tensors, view_tensors
 from lomara.protocol.tensors.clipping import iterate_clipped_parts
-from lomara.protocol.tensors.levels import CHUNK_SIZE
-from lomara.protocol.tensors.quantized import MAGIC, STREAM_HEADER, list_exact_tensors
+from lomara.protocol.tensors.levels import CHUNK_SIZE, LEVELS_HEADER
+from lomara.protocol.tensors.quantized import (
+    CHUNK_HEADER,
+    MAGIC,
+    ROUNDED_HEADER,
+    STREAM_HEADER,
+    list_exact_tensors,
+)
 from lomara.protocol.tensors.quantizer import (
     create_update_quantizer,
     encode_exact_chunk,
+    encode_rounded_chunk,
     measure_quantized_size,
 )
+from lomara.protocol.tensors.rate_allocation import ChunkPlan
 
 TENSORS = {
     "count": np.zeros(2, np.int64),
@@ -78,6 +86,28 @@ def test_sum_has_each_update_and_head_with_its_own_factor():
         factors = np.arange(20) % 2 if name == "first/head" else np.arange(20) + 1
         expected = np.tensordot(factors, [delta[name] for delta in deltas], 1)
         np.testing.assert_allclose(actual, expected, rtol=1e-5, atol=1e-3)
+
+
+@pytest.mark.parametrize("offset", [0, 1])
+def test_streams_with_different_chunks_are_added_to_memory_of_any_alignment(offset):
+    tensors = {"a": np.zeros(3000, np.float32), "b": np.zeros(3000, np.float32)}
+    layout, generator = parse_layout(serialize_tensors(tensors)), np.random.default_rng(0)
+    streams = []
+    for lengths, stride in [((3000, 3000), 1), ((5000, 1000), 3), ((5999, 1), 255)]:
+        values = [generator.standard_normal(length, np.float32) for length in lengths]
+        chunks = [encode_rounded_chunk(x, ChunkPlan(stride, 0.5), generator)[0] for x in values]
+        streams.append(STREAM_HEADER.pack(MAGIC, 1.0) + b"".join(chunks))
+    # The last chunk has packed digits, but no sample.
+    last_chunk = CHUNK_HEADER.pack(1, 0) + ROUNDED_HEADER.pack(9, 5, 1.0)
+    last_chunk += LEVELS_HEADER.pack(4, 1, 0, 0)
+    streams.append(STREAM_HEADER.pack(MAGIC, 1.0) + chunks[0] + last_chunk)
+    total = memoryview(bytearray(get_sum_layout(layout).size + offset))[offset:]
+
+    accumulate_terms(total, layout, [Term(stream, 0.3) for stream in streams])
+
+    for name, actual in view_tensors(total).items():
+        expected = 0.3 * sum(decode_stream(stream, tensors)[name] for stream in streams)
+        np.testing.assert_allclose(actual, expected, atol=1e-4)
 
 
 def test_one_pass_reports_every_invalid_stream():

@@ -3,11 +3,12 @@
 import contextlib
 import math
 import tracemalloc
-import zlib
+from concurrent.futures import ThreadPoolExecutor
 
 import ml_dtypes
 import numpy as np
 import pytest
+import zstandard
 from support.quantized import decode_stream
 
 from lomara.protocol.errors import LomaraError
@@ -103,6 +104,24 @@ def test_levels_are_lossless_and_near_their_entropy(size, deviation):
     if size == CHUNK_SIZE and deviation < 1000:
         counts = np.unique(levels, return_counts=True)[1]
         assert len(data) <= 100 + 1.25 * -(counts * np.log2(counts / size)).sum() / 8
+
+
+@pytest.mark.parametrize("level", [1, -2, 2, -8, 8, -128, 128, -MAX_LEVEL])
+@pytest.mark.parametrize("size", [3, 999, CHUNK_SIZE])
+def test_constant_levels_stay_within_the_expansion_limit(size, level):
+    decoded, _ = read_levels(encode_levels(np.full(size, level)), 0, size)
+
+    np.testing.assert_array_equal(decoded.to_array(), np.full(size, level))
+
+
+def test_threads_encode_and_decode_at_the_same_time():
+    def count_errors(seed):
+        levels = np.random.default_rng(seed).integers(-3, 4, CHUNK_SIZE)
+        results = (read_levels(encode_levels(levels), 0, CHUNK_SIZE)[0] for _ in range(20))
+        return sum(np.count_nonzero(result.to_array() != levels) for result in results)
+
+    with ThreadPoolExecutor(4) as executor:
+        assert list(executor.map(count_errors, range(4))) == [0] * 4
 
 
 @pytest.mark.parametrize("level", [MAX_LEVEL + 1, math.nan])
@@ -231,6 +250,17 @@ def test_damaged_stream_is_rejected_or_decodes_within_the_model(bits):
             assert decode_flat(damaged, layout).size == size
 
 
+def compress_frame(data, **options):
+    return zstandard.ZstdCompressor(**options).compress(data)[4:]
+
+
+def create_understated_frame():
+    """Return a frame of 50 MiB that declares the size of one chunk."""
+    frame = compress_frame(bytes(50 << 20))
+    assert frame[2:6] == (50 << 20).to_bytes(4, "little")
+    return frame[:2] + (4 * CHUNK_SIZE).to_bytes(4, "little") + frame[6:]
+
+
 def create_rounded_chunk(length, body=b"", code_count=0):
     header = CHUNK_HEADER.pack(length, 0) + ROUNDED_HEADER.pack(1, 0, 1.0)
     return header + LEVELS_HEADER.pack(0, 1, code_count, len(body)) + body
@@ -243,10 +273,16 @@ def create_exact_chunk(body):
 @pytest.mark.parametrize(
     ("create_chunks", "message"),
     [
-        (lambda: create_exact_chunk(zlib.compress(bytes(50 << 20), 1, -15)), "expands"),
-        (lambda: create_rounded_chunk(CHUNK_SIZE, zlib.compress(bytes(9999), 9, -15), 9999), "exp"),
+        (lambda: create_exact_chunk(compress_frame(bytes(50 << 20))), "expands"),
+        (lambda: create_rounded_chunk(CHUNK_SIZE, compress_frame(bytes(9999)), 9999), "exp"),
         (lambda: create_rounded_chunk(CHUNK_SIZE, b"\x03\0", 2**32 - 1), "out of range"),
-        (lambda: create_rounded_chunk(10, zlib.compress(b"\xff", 0, -15), 1), "has index"),
+        (lambda: create_rounded_chunk(10, compress_frame(b"\xff"), 1), "has index"),
+        (lambda: create_exact_chunk(create_understated_frame()), "wrong size"),
+        (lambda: create_exact_chunk(create_understated_frame()[:-1]), "wrong size"),
+        (lambda: create_exact_chunk(compress_frame(bytes(9), write_content_size=False)), "lacks"),
+        (lambda: create_rounded_chunk(10, compress_frame(b"") + b"x"), "is empty"),
+        (lambda: create_rounded_chunk(10, compress_frame(b"\0") + b"x", 1), "wrong size"),
+        (lambda: create_rounded_chunk(10, compress_frame(b"\0") * 2, 1), "wrong size"),
         (lambda: create_rounded_chunk(1) * CHUNK_SIZE, "over 1 chunks"),
         (lambda: create_rounded_chunk(CHUNK_SIZE + 1), "expected 1 to"),
     ],

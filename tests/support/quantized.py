@@ -2,11 +2,10 @@
 
 import io
 import struct
-import zlib
 
 import numpy as np
+import zstandard
 
-DIGITS_PER_BYTE = {3: 5, 5: 3, 15: 2, 255: 1}
 EXACT_DTYPES = {1: "<i1", 2: "<i2", 3: "<i4", 4: "<i8", 5: "<f4", 6: "<f8"}
 
 
@@ -14,15 +13,18 @@ def _unpack_fields(file: io.BytesIO, layout: str) -> tuple:
     return struct.unpack(layout, file.read(struct.calcsize(layout)))
 
 
+def _decompress_frame(frame: bytes) -> bytes:
+    return zstandard.decompress(bytes.fromhex("28b52ffd") + frame)
+
+
 def _read_levels(file: io.BytesIO, count: int) -> np.ndarray:
-    radix, extra_size, code_count, size = _unpack_fields(file, "<BBII")
-    symbols = io.BytesIO(zlib.decompress(file.read(size), -15) if size else b"")
+    digit_bits, extra_size, code_count, size = _unpack_fields(file, "<BBII")
+    symbols = io.BytesIO(_decompress_frame(file.read(size)) if size else b"")
     levels = np.zeros(count)
-    if radix:
-        digit_count = DIGITS_PER_BYTE[radix]
-        packed = symbols.read(-(-count // digit_count))
-        digits = [byte // radix**index % radix for byte in packed for index in range(digit_count)]
-        levels += np.array(digits[:count]) - radix // 2
+    if digit_bits:
+        packed = np.frombuffer(symbols.read(-(-count * digit_bits // 8)), np.uint8)
+        bits = np.unpackbits(packed).reshape(-1, digit_bits)[:count].astype(int)
+        levels += bits @ 2 ** np.arange(digit_bits)[::-1] - bits[:, 0] * 2**digit_bits
     codes, extras = symbols.read(code_count), symbols.read()
     extra_count = len(extras) // extra_size
     extra_values = (
@@ -53,7 +55,7 @@ def decode_stream(stream: bytes, model: dict[str, np.ndarray]) -> dict[str, np.n
         length, kind = _unpack_fields(file, "<IB")
         chunks.append(values := np.zeros(length))
         if kind:
-            data = zlib.decompress(file.read(*_unpack_fields(file, "<I")), -15)
+            data = _decompress_frame(file.read(*_unpack_fields(file, "<I")))
             values[:] = np.frombuffer(data, EXACT_DTYPES[kind])
         else:
             stride, first, scale = _unpack_fields(file, "<BBf")

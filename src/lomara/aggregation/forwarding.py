@@ -10,8 +10,9 @@ import numpy as np
 
 from lomara.aggregation.blocks import get_sum_layout
 from lomara.protocol.tensors import Array, Buffer, Layout, compute_digest
+from lomara.protocol.tensors.compression import create_stream_error
 from lomara.protocol.tensors.layout import view_components
-from lomara.protocol.tensors.levels import create_stream_error, slice_stream
+from lomara.protocol.tensors.levels import slice_stream
 from lomara.protocol.tensors.quantizer import Quantizer, measure_quantized_size
 
 # It is followed by each member's size and update, in the order of the members.

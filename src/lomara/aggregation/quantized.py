@@ -3,16 +3,17 @@
 import heapq
 import math
 from collections.abc import Iterable, Iterator, Mapping, Sequence
-from itertools import repeat
 from typing import NamedTuple
 
 import numpy as np
+from scipy.linalg.blas import saxpy
 
 from lomara.aggregation.blocks import get_sum_layout
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.quantization import Quantization
-from lomara.protocol.tensors import Buffer, Layout
+from lomara.protocol.tensors import Array, Buffer, Layout
 from lomara.protocol.tensors.dtypes import MAX_INTEGER_DELTA
+from lomara.protocol.tensors.levels import CHUNK_SIZE
 from lomara.protocol.tensors.quantized import (
     Chunk,
     find_tensor_name,
@@ -47,12 +48,16 @@ class InvalidStreamsError(Exception):
 
 
 def read_checked_chunks(
-    stream: Buffer, model_layout: Layout, quantization: Quantization, sample_count: int
+    stream: Buffer,
+    model_layout: Layout,
+    quantization: Quantization,
+    sample_count: int,
+    scratch: Array | None = None,
 ) -> Iterator[Chunk]:
     """Yield each chunk of an update once it has passed every check. Raises LomaraError."""
     declared_norm, square_sum = read_declared_norm(stream), 0.0
     noise_factor = quantization.compute_noise_factor(sample_count)
-    for chunk in read_chunks(stream, model_layout, quantization.max_bytes):
+    for chunk in read_chunks(stream, model_layout, quantization.max_bytes, scratch=scratch):
         square_sum += chunk.sum_squares()
         if chunk.segment.is_integer:
             _check_integer_chunk(chunk)
@@ -102,25 +107,38 @@ def add_streams(
     InvalidStreamsError at the end, with every stream that failed it.
     """
     start, errors = len(get_sum_layout(model_layout).header), dict[str, LomaraError]()
+    scratch = np.empty(CHUNK_SIZE, np.float32)  # Shared, so that it stays in the CPU cache.
 
-    def list_chunks(stream: WeightedStream) -> Iterator[tuple[Chunk, WeightedStream]]:
+    def add_chunks(stream: WeightedStream) -> Iterator[int]:
+        """Yield the offset in the sum after each chunk."""
         if (check := stream.check) is None:
-            yield from zip(read_chunks(stream.data, model_layout), repeat(stream))
-            return
-        chunks = read_checked_chunks(
-            stream.data, model_layout, check.quantization, check.sample_count
-        )
+            chunks = read_chunks(stream.data, model_layout, scratch=scratch)
+        else:
+            chunks = read_checked_chunks(
+                stream.data, model_layout, check.quantization, check.sample_count, scratch
+            )
         try:
-            yield from zip(chunks, repeat(stream))
+            for chunk in chunks:
+                offset = start + chunk.sum_offset
+                total = np.frombuffer(output, chunk.segment.sum_dtype, chunk.length, offset)
+                _add_chunk(total, chunk, stream.head_factors.get(chunk.segment.task, stream.factor))
+                yield offset + total.nbytes
         except LomaraError as error:
+            if check is None:
+                raise
             errors[check.lease] = error
 
     for index in range(0, len(streams), _GROUP_SIZE):
-        group = map(list_chunks, streams[index : index + _GROUP_SIZE])
-        for chunk, stream in heapq.merge(*group, key=lambda item: item[0].sum_offset):
-            dtype, offset = chunk.segment.sum_dtype, start + chunk.sum_offset
-            factor = stream.head_factors.get(chunk.segment.task, stream.factor)
-            chunk.add_to(np.frombuffer(output, dtype, chunk.length, offset), factor)
+        for _ in heapq.merge(*map(add_chunks, streams[index : index + _GROUP_SIZE])):
             yield
     if errors:
         raise InvalidStreamsError(errors)
+
+
+def _add_chunk(total: Array, chunk: Chunk, factor: float) -> None:
+    dense = None if chunk.levels is None else chunk.levels.dense
+    # saxpy would update a copy of any other `total`, and it refuses an empty vector.
+    if dense is not None and dense.size and total.dtype == np.float32 and total.flags.aligned:
+        saxpy(dense, total, dense.size, factor * chunk.scale, 0, 1, chunk.first_index, chunk.stride)
+    else:
+        chunk.add_to(total, factor)

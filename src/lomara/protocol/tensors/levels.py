@@ -1,59 +1,46 @@
 """A lossless code for arrays of small integers, called levels. docs/protocol.md has the format.
 
-Every symbol is one byte that a table lookup decodes, and DEFLATE's Huffman coder compresses the
-symbols if that saves enough. A level is the sum of two parts, either of which may be absent:
+Every symbol is one byte, and a Huffman coder compresses the symbols.
+A level is the sum of two parts, either of which may be absent:
 
-- packed: a digit for every level, several to a byte;
+- packed: a signed digit of 2, 4 or 8 bits for every level, which vectorized arithmetic unpacks;
 - sparse: for each nonzero remainder, the gap since the previous one and its sign or its value.
 """
 
 import struct
-import zlib
-from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
 
-from lomara.protocol.errors import LomaraError
+from lomara.protocol.tensors.compression import (
+    compress_sections,
+    create_stream_error,
+    decompress_frame,
+)
 from lomara.protocol.tensors.dtypes import Array
 from lomara.protocol.tensors.layout import Buffer
 from lomara.protocol.tensors.norms import BLOCK_SIZE
 
 CHUNK_SIZE = BLOCK_SIZE  # The most levels in one call.
 MAX_LEVEL = 32767
-# The radix of the packed part, the bytes of each extra value, the number of sparse codes, and the
-# size of the DEFLATE stream that follows.
+# The bits of each packed digit, the bytes of each extra value, the number of sparse codes, and the
+# size of the compressed frame that follows.
 LEVELS_HEADER = struct.Struct("<BBII")
 
-_DIGITS_PER_BYTE = {3: 5, 5: 3, 15: 2, 255: 1}  # By radix.
 _MIN_PACKED_DENSITY = 0.2
-_MAX_REMAINDER_FRACTION = 0.04  # Of the levels, those that a radix may leave to the sparse part.
+# By the bits of a digit, the fraction of the levels that it may leave to the sparse part.
+_MAX_REMAINDER_FRACTIONS = {2: 0.01, 4: 0.025, 8: 1 / 3}
+# A byte times such a factor has one digit at the top of each of its bytes, the highest one first.
+_SPREAD_FACTORS = {2: np.array(0x40100401, "<u4"), 4: np.array(0x1001, "<u2")}
 # A sparse code below _FIRST_SKIP_CODE is 3 * gap + kind. Each later one skips multiples of the
 # _GAP_COUNT levels.
 _GAP_COUNT = 80
 _PLUS_ONE, _MINUS_ONE, _EXTRA = range(3)
 _FIRST_SKIP_CODE = 3 * _GAP_COUNT
 _SKIP_CODE_COUNT = 256 - _FIRST_SKIP_CODE
-# Huffman decoding costs more than the rest of the decoder, so it must save this fraction.
-_MIN_HUFFMAN_SAVING = 0.05
-_MAX_SYMBOLS_PER_BYTE = 8  # A Huffman code has at least one bit.
-_RAW_DEFLATE = -15
-
-
-def _create_digit_table(radix: int) -> Array:
-    """Return one row of digits for each byte."""
-    digit_count = _DIGITS_PER_BYTE[radix]
-    digits = np.arange(256)[:, None] // radix ** np.arange(digit_count) % radix - radix // 2
-    table: Array = digits.astype(np.float32)
-    return table
-
-
-_DIGIT_TABLES = {radix: _create_digit_table(radix) for radix in _DIGITS_PER_BYTE}
-_CODE_ADVANCES = np.concatenate(
-    [np.arange(_FIRST_SKIP_CODE) // 3 + 1, _GAP_COUNT * np.arange(1, _SKIP_CODE_COUNT + 1)]
-)
-# A skip has the value 0. _EXTRA is replaced by the next extra value.
-_CODE_VALUES = np.array([1, -1, np.nan] * _GAP_COUNT + [0] * _SKIP_CODE_COUNT, np.float32)
+# It bounds the decoder's time by the encoded size. A Huffman code has at least one bit anyway.
+_MAX_SYMBOLS_PER_BYTE = 8
+_SKIP_ADVANCES = _GAP_COUNT * (np.arange(256) - _FIRST_SKIP_CODE + 1)  # By skip code.
 _NO_INDICES, _NO_VALUES = np.empty(0, np.intp), np.empty(0, np.float32)
 
 
@@ -85,46 +72,47 @@ class Levels(NamedTuple):
         return float(np.dot(values, values))
 
 
-def create_stream_error(reason: str) -> LomaraError:
-    return LomaraError("invalid", f"malformed quantized data: {reason}")
-
-
 def encode_levels(levels: Array) -> bytes:
     """Encode a flat array of at most CHUNK_SIZE integer values, each within MAX_LEVEL of zero."""
     if levels.size > CHUNK_SIZE or not np.abs(levels).max(initial=0) <= MAX_LEVEL:
         raise ValueError(f"expected at most {CHUNK_SIZE} levels, each within {MAX_LEVEL} of zero")
     remainders, packed = levels.astype(np.int16), b""
-    if radix := _choose_radix(remainders):
-        digits = remainders.clip(-(radix // 2), radix // 2)
+    if digit_bits := _choose_digit_bits(remainders):
+        digits = _clip_digits(remainders, digit_bits)
         remainders -= digits
-        packed = _pack_digits(digits, radix)
+        packed = _pack_digits(digits, digit_bits)
     codes, extras = _encode_sparse_part(remainders)
     extra_size = 1 if np.abs(extras).max(initial=0) <= np.iinfo(np.int8).max else 2
     # The low and the high bytes have different distributions, so each gets its own Huffman table.
     planes = extras.astype("<i2").view(np.uint8).reshape(-1, 2).T[:extra_size]
-    body = _compress_symbols([packed, codes, *(plane.tobytes() for plane in planes)])
-    return LEVELS_HEADER.pack(radix, extra_size, len(codes), len(body)) + body
+    sections = [packed, codes, *(plane.tobytes() for plane in planes)]
+    min_size = -(-sum(map(len, sections)) // _MAX_SYMBOLS_PER_BYTE)
+    body = compress_sections(sections, min_size) if min_size else b""
+    return LEVELS_HEADER.pack(digit_bits, extra_size, len(codes), len(body)) + body
 
 
-def _choose_radix(levels: Array) -> int:
+def _clip_digits(levels: Array, digit_bits: int) -> Array:
+    limit = 1 << (digit_bits - 1)
+    return levels.clip(-limit, limit - 1)
+
+
+def _choose_digit_bits(levels: Array) -> int:
     """Return 0 if the sparse part alone has fewer symbols."""
-    if np.count_nonzero(levels) <= _MIN_PACKED_DENSITY * levels.size:
-        return 0
-    magnitudes = np.abs(levels)
-    for radix in _DIGITS_PER_BYTE:
-        if np.count_nonzero(magnitudes > radix // 2) <= _MAX_REMAINDER_FRACTION * levels.size:
-            return radix
-    is_mostly_larger = np.count_nonzero(magnitudes > 127) > levels.size / 3
-    return 0 if is_mostly_larger else 255
+    if np.count_nonzero(levels) > _MIN_PACKED_DENSITY * levels.size:
+        for digit_bits, fraction in _MAX_REMAINDER_FRACTIONS.items():
+            remainder_count = np.count_nonzero(_clip_digits(levels, digit_bits) != levels)
+            if remainder_count <= fraction * levels.size:
+                return digit_bits
+    return 0
 
 
-def _pack_digits(digits: Array, radix: int) -> bytes:
-    digit_count = _DIGITS_PER_BYTE[radix]
-    rows = np.zeros((-(-digits.size // digit_count), digit_count), np.float32)
-    rows.reshape(-1)[: digits.size] = digits
-    symbols: Array = rows @ radix ** np.arange(digit_count, dtype=np.float32)
-    symbols += radix**digit_count // 2
-    return symbols.astype(np.uint8).tobytes()
+def _pack_digits(digits: Array, digit_bits: int) -> bytes:
+    symbols = np.zeros(-(-digits.size * digit_bits // 8), np.uint8)
+    fields = digits.astype(np.uint8) & (2**digit_bits - 1)
+    for index in range(digit_count := 8 // digit_bits):
+        column = fields[index::digit_count]
+        symbols[: column.size] |= column * 2 ** (8 - digit_bits * (index + 1))
+    return symbols.tobytes()
 
 
 def _encode_sparse_part(levels: Array) -> tuple[bytes, Array]:
@@ -145,36 +133,6 @@ def _encode_sparse_part(levels: Array) -> tuple[bytes, Array]:
     return codes.tobytes(), values[is_extra]
 
 
-def _compress_symbols(sections: Sequence[bytes]) -> bytes:
-    if not (size := sum(map(len, sections))):
-        return b""
-    compressor = zlib.compressobj(1, zlib.DEFLATED, _RAW_DEFLATE, 9, zlib.Z_HUFFMAN_ONLY)
-    *earlier, last = filter(None, sections)
-    parts = [compressor.compress(section) + compressor.flush(zlib.Z_BLOCK) for section in earlier]
-    body = b"".join([*parts, compressor.compress(last), compressor.flush()])
-    if len(body) <= (1 - _MIN_HUFFMAN_SAVING) * size:
-        return body
-    return zlib.compress(b"".join(sections), 0, _RAW_DEFLATE)
-
-
-def compress_bytes(data: Buffer) -> bytes:
-    return zlib.compress(data, 1, _RAW_DEFLATE)
-
-
-def decompress_bytes(body: Buffer, max_size: int) -> bytes:
-    """Decompress exactly one DEFLATE stream, and allocate no more than max_size bytes for it."""
-    decompressor = zlib.decompressobj(_RAW_DEFLATE)
-    try:
-        data = decompressor.decompress(body, max_size + 1)
-    except zlib.error:
-        raise create_stream_error("a DEFLATE stream is damaged") from None
-    if len(data) > max_size:
-        raise create_stream_error(f"a DEFLATE stream expands to over {max_size} bytes")
-    if not decompressor.eof or decompressor.unused_data:
-        raise create_stream_error("a DEFLATE stream does not end at its declared size")
-    return data
-
-
 def slice_stream(data: Buffer, offset: int, size: int) -> memoryview:
     if offset + size > len(data):
         raise create_stream_error(f"it ends after {len(data)} bytes; expected {offset + size}")
@@ -187,36 +145,46 @@ def skip_levels(data: Buffer, offset: int) -> int:
     return offset + LEVELS_HEADER.size + int(body_size)
 
 
-def read_levels(data: Buffer, offset: int, length: int) -> tuple[Levels, int]:
+def read_levels(
+    data: Buffer, offset: int, length: int, scratch: Array | None = None
+) -> tuple[Levels, int]:
     """Return the `length` levels at data[offset:], and the offset after them.
 
-    Raises LomaraError for malformed data. The time is linear in the encoded size.
+    Raises LomaraError for malformed data. The time is linear in the encoded size. The result may
+    be a view of `scratch`, a float32 array of at least `length` elements.
     """
     header = slice_stream(data, offset, LEVELS_HEADER.size)
-    radix, extra_size, code_count, body_size = LEVELS_HEADER.unpack(header)
-    if (radix and radix not in _DIGITS_PER_BYTE) or extra_size not in (1, 2) or code_count > length:
-        raise create_stream_error(f"{radix=}, {extra_size=} or {code_count=} is out of range")
+    digit_bits, extra_size, code_count, body_size = LEVELS_HEADER.unpack(header)
+    if digit_bits not in (0, 2, 4, 8) or extra_size not in (1, 2) or code_count > length:
+        raise create_stream_error(f"{digit_bits=}, {extra_size=} or {code_count=} is out of range")
     body = slice_stream(data, offset + LEVELS_HEADER.size, body_size)
-    codes_start = -(-length // _DIGITS_PER_BYTE[radix]) if radix else 0
+    codes_start = -(-length * digit_bits // 8)
     extras_start = codes_start + code_count
     max_size = min(extras_start + extra_size * code_count, _MAX_SYMBOLS_PER_BYTE * body_size)
-    symbols = np.frombuffer(decompress_bytes(body, max_size) if body_size else b"", np.uint8)
+    symbols = np.frombuffer(decompress_frame(body, max_size) if body_size else b"", np.uint8)
     if symbols.size < extras_start:
         raise create_stream_error(f"a chunk has {symbols.size} symbols; expected {extras_start}")
     codes, extras = symbols[codes_start:extras_start], symbols[extras_start:]
-    levels = Levels(length, None, *_decode_sparse_part(codes, extras, extra_size, length))
-    if radix:
-        dense = _unpack_digits(symbols[:codes_start], radix)[:length]
-        levels.add_to(dense, 1.0)
-        levels = Levels(length, dense, _NO_INDICES, _NO_VALUES)
-    return levels, offset + LEVELS_HEADER.size + body_size
+    indices, values = _decode_sparse_part(codes, extras, extra_size, length)
+    end = offset + LEVELS_HEADER.size + body_size
+    if not digit_bits:
+        return Levels(length, None, indices, values), end
+    dense = np.empty(length, np.float32) if scratch is None else scratch[:length]
+    dense[:] = _unpack_digits(symbols[:codes_start], digit_bits)[:length]
+    if indices.size:
+        np.add.at(dense, indices, values)
+    return Levels(length, dense, _NO_INDICES, _NO_VALUES), end
 
 
-def _unpack_digits(symbols: Array, radix: int) -> Array:
-    if symbols.max(initial=0) >= radix ** _DIGITS_PER_BYTE[radix]:
-        raise create_stream_error(f"a packed byte is out of range for {radix=}")
-    digits: Array = _DIGIT_TABLES[radix].take(symbols, axis=0, mode="clip")
-    return digits.reshape(-1)
+def _unpack_digits(symbols: Array, digit_bits: int) -> Array:
+    if digit_bits == 8:
+        return symbols.view(np.int8)
+    factor = _SPREAD_FACTORS[digit_bits]
+    words = symbols.astype(factor.dtype)
+    words *= factor
+    digits = words.view(np.int8)
+    digits >>= 8 - digit_bits
+    return digits
 
 
 def _decode_sparse_part(
@@ -224,17 +192,23 @@ def _decode_sparse_part(
 ) -> tuple[Array, Array]:
     if not (codes.size or extras.size):
         return _NO_INDICES, _NO_VALUES
-    codes = codes.astype(np.intp)
-    values = _CODE_VALUES.take(codes, mode="clip")
-    extra_indices = np.flatnonzero(np.isnan(values))
+    gaps = codes // 3
+    kinds = codes - gaps * 3
+    advances = (gaps + 1).astype(np.intp)
+    values = (1 - kinds * 2).view(np.int8).astype(np.float32)  # _PLUS_ONE and _MINUS_ONE.
+    if (skips := (codes >= _FIRST_SKIP_CODE).nonzero()[0]).size:
+        advances[skips] = _SKIP_ADVANCES[codes[skips]]
+        kinds[skips] = values[skips] = 0
+    extra_indices = (kinds == _EXTRA).nonzero()[0]
     if extras.size != extra_size * extra_indices.size:
         raise create_stream_error(f"a chunk lacks exactly {extra_indices.size} extra values")
-    if extras.size:
-        planes = extras.reshape(extra_size, -1)
-        values[extra_indices] = planes.T.copy().view(f"<i{extra_size}").reshape(-1)
-    advances = _CODE_ADVANCES.take(codes, mode="clip")
+    if extra_size == 1:
+        values[extra_indices] = extras.view(np.int8).astype(np.float32)
+    else:
+        low_bytes, high_bytes = extras.reshape(2, -1)
+        values[extra_indices] = high_bytes.view(np.int8) * np.float32(256) + low_bytes
     advances[0] -= 1
-    indices = np.cumsum(advances, out=advances)
+    indices = np.add.accumulate(advances, out=advances)
     if indices[-1] >= length:
         raise create_stream_error(f"a level has index {indices[-1]}; the chunk has {length}")
     return indices, values

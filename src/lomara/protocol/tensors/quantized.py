@@ -13,6 +13,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from lomara.protocol.tensors.compression import create_stream_error, decompress_frame
 from lomara.protocol.tensors.dtypes import (
     DTYPES,
     ITEM_SIZES,
@@ -25,8 +26,6 @@ from lomara.protocol.tensors.layout import LAYOUT_CACHE_SIZE, Buffer, Layout
 from lomara.protocol.tensors.levels import (
     CHUNK_SIZE,
     Levels,
-    create_stream_error,
-    decompress_bytes,
     read_levels,
     skip_levels,
     slice_stream,
@@ -42,7 +41,7 @@ ROUNDED_KIND = 0
 # The fields after CHUNK_HEADER: the stride, the index of the first sample, and the scale.
 ROUNDED_HEADER = struct.Struct("<BBf")
 EXACT_KINDS = {"I8": 1, "I16": 2, "I32": 3, "I64": 4, "F32": 5, "F64": 6}
-EXACT_HEADER = struct.Struct("<I")  # The size of the DEFLATE stream that follows.
+EXACT_HEADER = struct.Struct("<I")  # The size of the compressed frame that follows.
 _EXACT_DTYPES = {kind: name for name, kind in EXACT_KINDS.items()}
 
 
@@ -174,11 +173,12 @@ def read_chunks(
     max_exact_bytes: float = math.inf,
     *,
     decodes_levels: bool = True,
+    scratch: Array | None = None,
 ) -> Iterator[Chunk]:
     """Decode one chunk at a time, in a few MB. Raises LomaraError at the first malformed one.
 
     The exact chunks together may expand to max_exact_bytes. Without decodes_levels, a rounded
-    chunk has no values.
+    chunk has no values. With `scratch`, as in read_levels, each chunk may overwrite the last.
     """
     read_declared_norm(stream)
     offset, chunk_count, max_count = STREAM_HEADER.size, 0, _count_max_chunks(model_layout)
@@ -188,7 +188,7 @@ def read_chunks(
         while start < segment.length:
             if (chunk_count := chunk_count + 1) > max_count:
                 raise create_stream_error(f"it has over {max_count} chunks")
-            chunk, offset = _read_chunk(stream, offset, segment, start, decodes_levels)
+            chunk, offset = _read_chunk(stream, offset, segment, start, decodes_levels, scratch)
             exact_bytes += 0 if chunk.exact is None else chunk.exact.nbytes
             if exact_bytes > max_exact_bytes:
                 raise create_stream_error(
@@ -201,7 +201,12 @@ def read_chunks(
 
 
 def _read_chunk(
-    stream: Buffer, offset: int, segment: Segment, start: int, decodes_levels: bool
+    stream: Buffer,
+    offset: int,
+    segment: Segment,
+    start: int,
+    decodes_levels: bool,
+    scratch: Array | None,
 ) -> tuple[Chunk, int]:
     length, kind = CHUNK_HEADER.unpack(slice_stream(stream, offset, CHUNK_HEADER.size))
     max_length = min(CHUNK_SIZE, segment.length - start)
@@ -216,14 +221,14 @@ def _read_chunk(
             end = skip_levels(stream, end + ROUNDED_HEADER.size)
             return Chunk(segment, start, length, offset, None), end
         sample_count = len(range(first, length, stride))
-        levels, end = read_levels(stream, end + ROUNDED_HEADER.size, sample_count)
+        levels, end = read_levels(stream, end + ROUNDED_HEADER.size, sample_count, scratch)
         return Chunk(segment, start, length, offset, None, levels, scale, first, stride), end
     name = _EXACT_DTYPES.get(kind)
     if name is None or not (segment.is_integer or DTYPES[name] == segment.sum_dtype):
         raise create_stream_error(f"a chunk has {kind=}, which its tensors do not allow")
     (body_size,) = EXACT_HEADER.unpack(slice_stream(stream, end, EXACT_HEADER.size))
     end, size = end + EXACT_HEADER.size, length * ITEM_SIZES[name]
-    data = decompress_bytes(slice_stream(stream, end, body_size), size)
+    data = decompress_frame(slice_stream(stream, end, body_size), size)
     if len(data) != size:
         raise create_stream_error(f"an exact chunk has {len(data)} bytes; expected {size}")
     return Chunk(segment, start, length, offset, np.frombuffer(data, DTYPES[name])), end + body_size

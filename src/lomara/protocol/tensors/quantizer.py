@@ -13,9 +13,10 @@ import numpy as np
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.quantization import compute_noise_factor
 from lomara.protocol.tasks import QuantizedSize
+from lomara.protocol.tensors.compression import compress_sections
 from lomara.protocol.tensors.dtypes import DTYPES, Array, get_delta_dtype, is_integer
 from lomara.protocol.tensors.layout import Buffer, Layout, parse_layout, view_tensor
-from lomara.protocol.tensors.levels import CHUNK_SIZE, LEVELS_HEADER, compress_bytes, encode_levels
+from lomara.protocol.tensors.levels import CHUNK_SIZE, LEVELS_HEADER, encode_levels
 from lomara.protocol.tensors.norms import sum_block_squares
 from lomara.protocol.tensors.quantized import (
     CHUNK_HEADER,
@@ -39,7 +40,7 @@ from lomara.protocol.tensors.updates import check_trained_tensors, compute_delta
 
 # Consecutive tensors share a chunk while they have at most this many values together.
 _MAX_SHARED_LENGTH = 2048
-# A chunk's headers, with that of one DEFLATE block.
+# A chunk's headers, with those of a short compressed frame.
 _CHUNK_OVERHEAD_BYTES = CHUNK_HEADER.size + ROUNDED_HEADER.size + LEVELS_HEADER.size + 5
 # Every stream may use this many more bytes, so that a tiny model keeps its precision.
 _MIN_LEVEL_BYTES = 256
@@ -108,12 +109,12 @@ def measure_quantized_size(
             value_count += source.length
         else:
             size = source.length * DTYPES[source.exact_dtype].itemsize
-            fixed_bytes += size + size // 1024  # DEFLATE expands incompressible data slightly.
+            fixed_bytes += size + size // 1024  # Incompressible data expands slightly.
     return QuantizedSize(value_count, fixed_bytes)
 
 
 def encode_exact_chunk(values: Array, dtype: str) -> bytes:
-    body = compress_bytes(values.astype(DTYPES[dtype]).tobytes())
+    body = compress_sections([values.astype(DTYPES[dtype]).tobytes()])
     header = CHUNK_HEADER.pack(values.size, EXACT_KINDS[dtype]) + EXACT_HEADER.pack(len(body))
     return header + body
 
