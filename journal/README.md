@@ -105,6 +105,7 @@ A file describes the commit that it names, and [the docs](../docs/architecture.m
 - [Changing a running task](task-changes.md)
 - [First use of each role](first-use.md)
 - [Packaging and configuration files](packaging.md)
+- [A short manual](manual.md)
 
 ## Checks and measurements
 

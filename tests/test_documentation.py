@@ -15,14 +15,15 @@ from markdown_it.token import Token
 from lomara.cli.main import app
 
 ROOT = Path(__file__).parents[1]
-PAGES = [ROOT / "README.md", ROOT / "CHANGELOG.md", *sorted((ROOT / "docs").glob("*.md"))]
+PAGES = [ROOT / name for name in ("README.md", "CHANGELOG.md", "tests/README.md")]
+PAGES += sorted((ROOT / "docs").glob("*.md"))
 TEST_REFERENCE = re.compile(r"(?:tests/)?((?:\w+/)*test_\w+\.py)(?:::(\w+))?")
 REPOSITORY_PATH = re.compile(
     r"(?<![\w./])(?:benchmarks|examples|experiments|journal|tests)/[\w./-]*"
 )
 COMMAND = re.compile(r"(?:^| |bin/)lomara ((?:[^|;#&\n])+)", re.MULTILINE)
 
-pytestmark = pytest.mark.parametrize("page", PAGES, ids=lambda page: page.name)
+pytestmark = pytest.mark.parametrize("page", PAGES, ids=lambda page: str(page.relative_to(ROOT)))
 
 
 @cache

@@ -38,7 +38,7 @@ from independent.record import Fault, Json, Read, Record
 from independent.session import RECOVERY_TIMEOUT_SECONDS, Session, list_coordinators
 from lomara.simulation.faults.injector import FaultInjector
 
-# docs/architecture.md: a node's inventory is compared when it connects, not before.
+# docs/timeouts.md: a node's inventory is compared when it connects, not before.
 INVENTORY_DELAY_SECONDS = 4.0
 LAST_ANSWER_SECONDS = 5.0  # For agents to log the answers that the cluster has decided.
 FAMILY = "heart"

@@ -1,4 +1,4 @@
-"""Each rule of docs/scheduling.md by itself, on one job or one box."""
+"""Each rule of the scheduling policy by itself, on one job or one box."""
 
 import math
 

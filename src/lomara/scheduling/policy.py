@@ -1,4 +1,4 @@
-"""Every policy constant of the scheduler. docs/scheduling.md gives the rules that use them."""
+"""Every policy constant of the scheduler. docs/scheduling.md explains the policy."""
 
 PROMISED_SHARE = 0.9
 # A job's target is at least this share of its entitlement.
