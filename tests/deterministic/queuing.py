@@ -8,14 +8,16 @@ import contextlib
 
 from msgspec.structs import replace
 
-from deterministic.cluster import FAULT_SECONDS, Cluster, run_seeds
+from deterministic.cluster import FAULT_SECONDS, RECOVERY_SECONDS, Cluster, run_seeds
 from deterministic.gateway_cluster import GatewayCluster
 from lomara.core.commands import ChangeTask, SetSiteRules, UpdateTask
 from lomara.protocol.box import QUEUED_GRANTS_FEATURE
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.site_api import SiteRules
+from lomara.testing.waiting import wait_until_async
 
 TASKS = ("first", "second", "limited")
+LEADER_FAULTS = ("crash", "pause", "mute", "deafen", "etcd", "all")
 
 
 class QueuingCluster(Cluster):
@@ -25,6 +27,15 @@ class QueuingCluster(Cluster):
             box.capacity = replace(box.capacity, features=(QUEUED_GRANTS_FEATURE,))
 
     async def _administer(self):
+        await self._submit_tasks()
+        generator = self.generator
+        while asyncio.get_running_loop().time() < FAULT_SECONDS - 6:
+            await asyncio.sleep(generator.uniform(1, 4))
+            for command in generator.choice(self._list_changes(generator.choice(TASKS))):
+                with contextlib.suppress(LomaraError):
+                    await self._execute(command)
+
+    async def _submit_tasks(self):
         generator = self.generator
         for name in TASKS:
             max_leases = generator.choice((None, 2)) if name == "limited" else None
@@ -38,11 +49,6 @@ class QueuingCluster(Cluster):
                 compute_units=generator.choice((1.0, 1.0, 2.0, 4.0)),
                 max_leases=max_leases,
             )
-        while asyncio.get_running_loop().time() < FAULT_SECONDS - 6:
-            await asyncio.sleep(generator.uniform(1, 4))
-            for command in generator.choice(self._list_changes(generator.choice(TASKS))):
-                with contextlib.suppress(LomaraError):
-                    await self._execute(command)
 
     def _list_changes(self, name):
         site = self.generator.choice(self.boxes).site
@@ -63,6 +69,47 @@ class QueuingCluster(Cluster):
 
 
 class QueuingGatewayCluster(QueuingCluster, GatewayCluster):
+    pass
+
+
+class DirectedCluster(QueuingCluster):
+    """Each of LEADER_FAULTS occurs while a box holds a queued grant, and a queued start follows."""
+
+    def __init__(self, seed, has_room=False):
+        super().__init__(seed, has_room)
+        self.completed_faults = []
+
+    async def _submit_tasks(self):
+        """All of them qualify for queued grants."""
+        for name in TASKS:
+            await self._submit_task(
+                name,
+                train_seconds=1.5,
+                round_seconds=3.0,
+                min_updates=1,
+                max_staleness=4,
+                abort_seconds=None,
+                evaluation_box_count=0,
+                max_leases=2 if name == "limited" else None,
+            )
+
+    def count_queued_starts(self):
+        return sum(box.queued_start_count for box in self.boxes)
+
+    async def _inject_node_fault(self):
+        if not self.completed_faults:
+            for action in self.generator.sample(LEADER_FAULTS, len(LEADER_FAULTS)):
+                await self._inject_leader_fault(action)
+                self.completed_faults.append(action)
+
+    async def _inject_leader_fault(self, action):
+        await wait_until_async(lambda: any(x.queued for x in self.boxes), RECOVERY_SECONDS, 0.02)
+        await self._run_fault(self.machines[self.store.leader], action)
+        count = self.count_queued_starts()
+        await wait_until_async(lambda: self.count_queued_starts() > count, RECOVERY_SECONDS, 0.02)
+
+
+class DirectedGatewayCluster(DirectedCluster, GatewayCluster):
     pass
 
 

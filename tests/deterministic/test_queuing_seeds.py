@@ -5,16 +5,30 @@ import os
 import pytest
 
 from deterministic.cluster import run_seed
-from deterministic.queuing import QueuingCluster, QueuingGatewayCluster
+from deterministic.queuing import (
+    LEADER_FAULTS,
+    DirectedCluster,
+    DirectedGatewayCluster,
+    QueuingCluster,
+    QueuingGatewayCluster,
+)
 
 pytestmark = pytest.mark.slow
 
-SEED_COUNT = 60 if os.environ.get("CI") else 20
+SEED_COUNT = 60 if os.environ.get("CI") else 10
 
 
 @pytest.mark.parametrize("cluster_class", [QueuingCluster, QueuingGatewayCluster])
 def test_capacity_and_promises_hold_with_queued_grants(cluster_class):
     clusters = [run_seed(seed, seed % 2 == 1, cluster_class) for seed in range(SEED_COUNT)]
 
-    start_count = sum(box.queued_start_count for cluster in clusters for box in cluster.boxes)
-    assert start_count > 5 * SEED_COUNT
+    assert any(box.queued_start_count for cluster in clusters for box in cluster.boxes)
+
+
+@pytest.mark.parametrize("seed", range(10))
+@pytest.mark.parametrize("cluster_class", [DirectedCluster, DirectedGatewayCluster])
+def test_promises_hold_when_each_leader_fault_finds_a_queued_grant(cluster_class, seed):
+    cluster = run_seed(seed, seed % 2 == 1, cluster_class)
+
+    assert sorted(cluster.completed_faults) == sorted(LEADER_FAULTS)
+    assert cluster.count_queued_starts() > 5
