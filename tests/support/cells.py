@@ -25,7 +25,8 @@ class Cell(Scenario):
         self.state = ClusterState(copy_count=2, cell=number)
         self.context = Context(self.state, StateObserver())
         self.session, self.counter = "session", itertools.count(1 + number * 10**6)
-        self.links = CellLinks(self.state, SimpleNamespace(scheduler=None), self.apply)
+        guard = SimpleNamespace(scheduler=None)
+        self.links = CellLinks(self.state, self.context.box_table, guard, self.apply)
         self.apply(commands.StartEpoch(1, "node0"))
         self.advance(1000 * number)  # Each log has its own clock.
         info = link.WorkerInfo(WORKER, "node0", "", "", "", 10**9)

@@ -157,7 +157,7 @@ class Controller:
         self.inventories = self._repairer.inventories
         self._unreadable_blobs = UnreadableBlobMonitor(state, self.inventories)
         self.deletions = DeletionQueue(state)
-        self.cells = CellLinks(state, self.scheduler_guard, self.apply)
+        self.cells = CellLinks(state, self.box_table, self.scheduler_guard, self.apply)
         self.has_more_decisions = False
         self.has_more_grants = False  # The last plan granted leases, and has more decisions.
         self.is_displacing = False  # Most of those leases replaced others, and filled no idle slot.

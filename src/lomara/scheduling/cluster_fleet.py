@@ -2,7 +2,8 @@
 
 from functools import lru_cache
 
-from lomara.protocol.box import Capacity
+from lomara.core.boxes.metric_policies import SitePolicy, list_site_policies
+from lomara.core.boxes.table import BoxColumns
 from lomara.protocol.values import Record
 from lomara.scheduling.division import ClusterPlanner, FleetSample, SampledFleet, sample_fleet
 from lomara.scheduling.fleet import Fleet
@@ -14,11 +15,12 @@ MAX_UNSAMPLED_BOX_COUNT = 5000
 class KnownBoxes(Record):
     online: FleetSample
     known: FleetSample  # With the offline ones.
+    site_policies: list[SitePolicy]  # Of all boxes, since a sample can miss a site.
 
 
-def sample_known_boxes(fleet: Fleet) -> KnownBoxes:
+def sample_known_boxes(fleet: Fleet, columns: BoxColumns) -> KnownBoxes:
     online, known = (fleet.take_snapshot(include_offline=x) for x in (False, True))
-    return KnownBoxes(sample_fleet(online), sample_fleet(known))
+    return KnownBoxes(sample_fleet(online), sample_fleet(known), list_site_policies(columns))
 
 
 def _merge_samples(samples: list[FleetSample]) -> FleetSnapshot:
@@ -45,13 +47,9 @@ class ClusterFleet:
         self._cells[cell] = boxes
         self._snapshots.clear()
 
-    def list_capacities(self) -> list[Capacity]:
-        """Return those of the other cells' sampled boxes."""
-        samples = {cell: boxes.known for cell, boxes in self._cells.items()}
-        if not samples:
-            return []
-        (fleet := SampledFleet()).set_samples(samples)
-        return fleet.take_snapshot().groups
+    def list_site_policies(self) -> list[SitePolicy]:
+        """Return those of the other cells."""
+        return [item for boxes in self._cells.values() for item in boxes.site_policies]
 
     def add_other_cells(self, own: FleetSnapshot, *, include_offline: bool) -> FleetSnapshot:
         previous, combined = self._snapshots.get(include_offline, (None, own))

@@ -6,6 +6,7 @@ from dataclasses import dataclass
 
 import msgspec
 
+from lomara.core.boxes.table import BoxTable
 from lomara.core.commands import ApplyMessages, Command, CompleteRound, SetRemoteCounts
 from lomara.core.state import ClusterState
 from lomara.leadership.cells.frames import CellFrame
@@ -37,14 +38,19 @@ class CellLinks:
     """A link delivers its frames in order, and loses none until it ends."""
 
     def __init__(
-        self, state: ClusterState, guard: SchedulerGuard, apply: Callable[[Command], None]
+        self,
+        state: ClusterState,
+        box_table: BoxTable,
+        guard: SchedulerGuard,
+        apply: Callable[[Command], None],
     ) -> None:
         self._state = state
+        self._box_table = box_table
         self._guard = guard
         self._apply = apply
         self._links: dict[int, _Link] = {}
         self.root = RootPlanner(state)
-        self._writer = ReportWriter(state)
+        self._writer = ReportWriter(state, box_table)
         self._complete_jobs: set[str] = set()
 
     @property
@@ -61,7 +67,7 @@ class CellLinks:
         if state.is_root:
             self.root.record_connection(peer)
         else:
-            self._writer = ReportWriter(state)
+            self._writer = ReportWriter(state, self._box_table)
 
     def disconnect(self, peer: int) -> None:
         self._links.pop(peer, None)

@@ -2,6 +2,7 @@
 
 from typing import TypeVar
 
+from lomara.core.boxes.table import BoxTable
 from lomara.core.state import ClusterState
 from lomara.leadership.cells.frames import CellReports, JobReport, NormReport
 from lomara.leadership.cells.reports import JobReporter, create_job_report, create_norm_report
@@ -22,8 +23,9 @@ Report = TypeVar("Report")
 class ReportWriter:
     """Lasts as long as one link to the root."""
 
-    def __init__(self, state: ClusterState) -> None:
+    def __init__(self, state: ClusterState, box_table: BoxTable) -> None:
         self._state = state
+        self._box_table = box_table
         self.reporter = JobReporter(state)
         self._jobs: dict[str, JobReport] = {}
         self._norms: dict[str, NormReport] = {}
@@ -65,7 +67,7 @@ class ReportWriter:
         self._box_change_count = scheduler.fleet.change_count
         interval = min(REPORT_SECONDS_PER_BOX * len(state.boxes), MAX_BOX_REPORT_SECONDS)
         self._next_box_report_time = state.get_time_after(interval)
-        return sample_known_boxes(scheduler.fleet)
+        return sample_known_boxes(scheduler.fleet, self._box_table.get_columns())
 
     def _select_changes(
         self, sent: dict[str, Report], current: dict[str, Report]
