@@ -4,11 +4,12 @@ import time
 from datetime import UTC, datetime
 
 import pytest
+from msgspec.structs import replace
 
 from api.browser import open_dashboard, playwright, requires_chromium
 from lomara.protocol import api, link, routes
 from lomara.protocol.tasks import PrivacySpec
-from lomara.testing.api_cluster import MEMBER, create_spec, wait_until
+from lomara.testing.api_cluster import CAPACITY, MEMBER, OPERATOR, create_spec, wait_until
 
 pytestmark = [pytest.mark.slow, requires_chromium]
 MARKUP = "<img src=x onerror=alert(1)><script>alert(2)</script>"
@@ -132,6 +133,18 @@ async def test_refresh_keeps_scrolling_focus_and_selection_at_390_px(api_cluster
         await page.go_back()
         await dashboard.expect_text(dashboard.view, "Healthy nodes")
         assert await page.evaluate("scrollY") == list_offset
+
+
+async def test_memory_and_gpus_are_shown_for_a_task_and_its_boxes(api_cluster):
+    await api_cluster.submit(create_spec(memory_mb=12_000, gpus=2))
+    api_cluster.join_boxes({"large": "north"}, replace(CAPACITY, memory_mb=64_000, gpus=7))
+    profile = api_cluster.create_profile(OPERATOR)
+
+    async with open_dashboard(profile) as dashboard:
+        await dashboard.open_link("xray", "12 GB of memory per lease")
+        await dashboard.expect_text(dashboard.view, "2 GPUs per lease")
+    async with open_dashboard(profile, fragment="sites/north") as dashboard:
+        await dashboard.expect_text(dashboard.get_row("large"), "64 GB7")
 
 
 async def test_config_shows_its_numbers_as_submitted(api_cluster):

@@ -22,6 +22,9 @@ def train(model, context):
         return TrainResult({f"module.{name}": x for name, x in model.items()}, 1)
     if fault == "home":
         open(context.config["path"]).close()
+    if fault == "memory":
+        train.ballast = b"x" * 200_000_000
+        print("devices:", context.devices, __import__("os").environ["CUDA_VISIBLE_DEVICES"])
     model["weight"] += float("nan") if fault == "nan" else step
     return TrainResult(model, round(10 * step), {"loss": step, "dice": 1.0, "typo": 2.0})
 
@@ -112,9 +115,24 @@ def test_policy_supplies_its_only_trainer_to_a_task_that_names_none(run_trial, t
     policy["trainers"] = {"network": {"entry": "installed"}}
     (tmp_path / "policy.toml").write_text(tomli_w.dumps(policy))
 
-    result = run_trial("--policy", tmp_path / "policy.toml", "--versions", 1)
+    result = run_trial("--policy", tmp_path / "policy.toml", "--versions", 1, memory_mb=9000)
 
     assert result.returncode == 0, result.stderr
+    assert "no lease: memory_mb=9000, but it declares capacity.memory_mb=0" in result.stderr
+
+
+def test_lease_gets_its_gpus_and_its_memory_is_measured(run_trial, monkeypatch):
+    monkeypatch.setenv("CUDA_VISIBLE_DEVICES", "4,6,7")
+
+    result = run_trial("--versions", 1, "--json", config={"fault": "memory"}, gpus=2, memory_mb=150)
+
+    report = json.loads(result.stdout)
+    assert "devices: ('4', '6') 4,6\n" in result.stderr
+    assert 200 < report["memory_mb"] < 400
+    assert f"memory_mb=150, but the trainer used {report['memory_mb']} MB" in str(
+        report["warnings"]
+    )
+    assert "gpus=4, but CUDA_VISIBLE_DEVICES lists 3" in run_trial(gpus=4).stderr
 
 
 @pytest.mark.skipif(not shutil.which("bwrap"), reason="needs bubblewrap")

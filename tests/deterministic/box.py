@@ -47,6 +47,7 @@ class Box:
         self.running = {}
         self.queued = {}  # Terms, order and expiry timer, by lease ID.
         self.queued_start_count = 0
+        self.reserving_start_count = 0  # Of the leases with memory_mb or gpus.
         self.released_ids = set()  # Those that it released as uploaded.
         self.uploaded = set()
         self.seen = set()
@@ -168,6 +169,7 @@ class Box:
             return
         assert order.lease not in self.queued, "a queued lease was granted before its start"
         self.seen.add(order.lease)
+        self.reserving_start_count += bool(order.memory_mb or order.gpus)
         tasks = [member.task for member in terms.members]
         self.cluster.auditor.record_grant(order.lease, terms)
         task = self.cluster.start_task(self._run_lease(terms, order))
@@ -181,6 +183,8 @@ class Box:
             "compute_units": sum(lease.order.compute_units for lease in active),
             "uplink_mbps": sum(lease.uplink_mbps for lease in active),
             "max_suspended_leases": len(self.running) - len(active),
+            "memory_mb": sum(lease.order.memory_mb for lease in self.running.values()),
+            "gpus": sum(lease.order.gpus for lease in self.running.values()),
         }.items():
             assert used <= getattr(self.capacity, resource) * (1 + 1e-8), f"{resource} exceeded"
         held_tasks = [task for lease in self.running.values() for task in lease.tasks]

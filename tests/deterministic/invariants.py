@@ -10,6 +10,7 @@ from lomara.core.updates.limits import MAX_REJECTION_COUNT
 from lomara.core.updates.norm_sample import MAX_SAMPLE_SIZE
 
 RESOURCES = ("slot_count", "compute_units", "uplink_mbps")
+RESERVED_RESOURCES = ("memory_mb", "gpus")  # A suspended lease keeps them.
 
 
 def validate_state(state: ClusterState) -> None:
@@ -37,6 +38,9 @@ def _validate_boxes(state: ClusterState) -> None:
         assert box.free_slot_count == capacity.slot_count - used["slot_count"] >= 0
         assert all(used[key] <= getattr(capacity, key) * (1 + 1e-8) for key in RESOURCES)
         assert len(held) - len(active) <= capacity.max_suspended_leases
+        for key in RESERVED_RESOURCES:
+            amounts = [max(getattr(x, key), getattr(successors.get(x.id, x), key)) for x in held]
+            assert sum(amounts) <= getattr(capacity, key), f"{box.name} exceeds its {key}"
         tasks = [task for lease in held for task in lease.task_keys]
         assert len(tasks) == len(set(tasks)), f"{box.name} holds two leases of one task"
         assert box.worker is None or box.name in state.workers[box.worker].boxes

@@ -140,6 +140,7 @@ def try_task(
         print_fields(
             {
                 "train_seconds": f"{report.train_seconds:.3g} (declared: {spec.train_seconds:g})",
+                "memory_mb": f"{report.memory_mb} (declared: {spec.memory_mb or 'none'})",
                 "update size": ", ".join(sizes),
             }
         )

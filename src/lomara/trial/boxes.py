@@ -18,7 +18,7 @@ from lomara.protocol.errors import LomaraError
 from lomara.runtime.files import write_directory_atomically
 from lomara.trial.models import TrialModel
 
-_OUTPUT_INTERVAL_SECONDS = 0.1
+_POLL_INTERVAL_SECONDS = 0.1
 
 
 class TrialBox:
@@ -27,6 +27,7 @@ class TrialBox:
         self.name = name
         self.import_seconds = 0.0
         self.train_seconds: list[float] = []  # Of each training lease.
+        self.peak_memory_bytes = 0
         self._policy = policy
         self._write_output = write_output
         self._state = StateDirectory(Path(policy.state_directory))
@@ -44,7 +45,7 @@ class TrialBox:
         with state.lock(), contextlib.closing(EgressLog(state.egress_log_path)) as egress_log:
             host = self._host = SiteHost(self._policy, state, egress_log)
             try:
-                async with self._relay_output():
+                async with self._monitor_trainer():
                     await host.availability.wait_for_checks(math.inf)
                 if errors := host.availability.list_errors():
                     cause = errors[0].partition(" is not offered: ")[2]
@@ -74,7 +75,7 @@ class TrialBox:
                 await host.fetch_frozen_tensors(grant, transfer_frozen)
             work.consume_model(memoryview(model.content))
             start_time = time.monotonic()
-            async with self._relay_output():
+            async with self._monitor_trainer():
                 result = await work.compute_result()
             if result.update:
                 self.train_seconds.append(time.monotonic() - start_time)
@@ -86,18 +87,25 @@ class TrialBox:
         return result
 
     @contextlib.asynccontextmanager
-    async def _relay_output(self) -> AsyncIterator[None]:
-        async def repeat_copy() -> None:
-            while True:
-                await asyncio.sleep(_OUTPUT_INTERVAL_SECONDS)
-                self._copy_output(is_complete=False)
+    async def _monitor_trainer(self) -> AsyncIterator[None]:
+        """Relay its output, and sample its memory."""
 
-        task = asyncio.create_task(repeat_copy())
+        def poll(*, is_complete: bool) -> None:
+            assert self._host is not None
+            self._copy_output(is_complete=is_complete)
+            self.peak_memory_bytes = max(self.peak_memory_bytes, self._host.measure_memory_bytes())
+
+        async def repeat_poll() -> None:
+            while True:
+                await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+                poll(is_complete=False)
+
+        task = asyncio.create_task(repeat_poll())
         try:
             yield
         finally:
             task.cancel()
-            self._copy_output(is_complete=True)
+            poll(is_complete=True)
 
     def _copy_output(self, *, is_complete: bool) -> None:
         """Unless is_complete, the last line waits for its end."""

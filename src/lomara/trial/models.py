@@ -60,7 +60,7 @@ class TrialModel:
         whole = self.create_whole_model() if self.frozen else None
         self.info = info = describe_model(self.content, spec, whole)
         self.warnings = [*metadata.warnings, *info.warnings]
-        self.budget = spec.privacy and plan_budget(spec.privacy, spec.max_versions)
+        self.budget = plan_budget(spec.privacy, spec.max_versions) if spec.privacy else None
         patterns = (*spec.optimizer.buffer_tensors, *info.mean_tensors, *info.variance_tensors)
         self.optimizer = replace(spec.optimizer, buffer_tensors=patterns)
         self.quantization: Quantization | None = None

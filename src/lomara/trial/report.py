@@ -15,5 +15,6 @@ class TrialReport(Struct):
     versions: list[TrialVersion]
     train_seconds: float | None  # The median lease's, without the import. None: nothing trained.
     import_seconds: float
+    memory_mb: int  # The largest sample of any trainer's resident memory, without mapped files.
     update_bytes: dict[str, int]  # Of one update, by encoding.
     warnings: list[str]

@@ -166,6 +166,8 @@ class Trial:
             encoding=spec.encoding,
             slot_count=1,
             compute_units=spec.compute_units,
+            memory_mb=spec.memory_mb,
+            gpus=spec.gpus,
             uplink_mbps=1.0,
             timeout_seconds=_TIMEOUT_SECONDS,
             train_seconds=spec.train_seconds,
@@ -190,13 +192,35 @@ class Trial:
         # A box's first lease includes warm-up, and in the sandbox the import.
         durations = [x for box in boxes for x in box.train_seconds[1:] or box.train_seconds]
         train_seconds = median(durations) if durations else None
+        memory_mb = math.ceil(max(box.peak_memory_bytes for box in self._opened_boxes) / 1e6)
         return TrialReport(
             versions,
             train_seconds,
             import_seconds=self._opened_boxes[0].import_seconds,
+            memory_mb=memory_mb,
             update_bytes=self.model.list_update_sizes(),
-            warnings=[*self.model.warnings, *self._list_warnings(versions, train_seconds)],
+            warnings=[
+                *self.model.warnings,
+                *self._list_warnings(versions, train_seconds),
+                *self._list_resource_warnings(memory_mb),
+            ],
         )
+
+    def _list_resource_warnings(self, memory_mb: int) -> list[str]:
+        spec, policy, warnings = self._spec, self._settings.site_policy, []
+        if 0 < spec.memory_mb < memory_mb:
+            warnings.append(
+                f"memory_mb={spec.memory_mb}, but the trainer used {memory_mb} MB here; "
+                "raise it, or a box can run out of memory"
+            )
+        declared = policy.get_capacity().resources if policy else spec.resources
+        for key, needed, amount in zip(declared._fields, spec.resources, declared, strict=True):
+            if amount < needed:
+                warnings.append(
+                    f"a box with the given policy would get no lease: {key}={needed}, but it "
+                    f"declares capacity.{key}={amount}"
+                )
+        return warnings
 
     def _list_warnings(
         self, versions: list[TrialVersion], train_seconds: float | None

@@ -7,6 +7,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from lomara.agent.site.devices import DEVICES_VARIABLE, list_inherited_devices
 from lomara.agent.site.policy import (
     ArrayPolicy,
     BundlePolicy,
@@ -74,6 +75,8 @@ class TrialSettings:
                 compute_units=spec.compute_units,
                 uplink_mbps=_LINK_MBPS,
                 downlink_mbps=_LINK_MBPS,
+                memory_mb=spec.memory_mb,
+                gpus=self._select_gpus(spec),
             ),
             datasets={spec.dataset: dataset},
             trainers={TRAINER_NAME: self.find_trainer(spec)},
@@ -85,6 +88,18 @@ class TrialSettings:
             return policy
         rules = (self.site_policy and self.site_policy.bundles) or BundlePolicy()
         return replace(policy, trainers={}, bundles=replace(rules, digests=None, sandbox=True))
+
+    def _select_gpus(self, spec: TaskSpec) -> int | tuple[int | str, ...] | None:
+        """Return capacity.gpus: that of site_policy if it suffices, or else the task's number."""
+        capacity = self.site_policy and self.site_policy.capacity
+        if capacity and len(capacity.list_gpus() or ()) >= spec.gpus:
+            return capacity.gpus
+        if (devices := list_inherited_devices()) is not None and len(devices) < spec.gpus:
+            raise LomaraError(
+                "invalid",
+                f"the task has gpus={spec.gpus}, but {DEVICES_VARIABLE} lists {len(devices)}",
+            )
+        return spec.gpus or None
 
     def list_withheld_names(self, spec: TaskSpec) -> list[str]:
         """Return the task's metrics that site_policy, or else a default policy, would withhold."""

@@ -99,6 +99,9 @@ class SiteHost(BoxHost):
         self.state.cache.evict_files(min_free_bytes=required_bytes)
         return "disk" if shutil.disk_usage(self.state.path).free < required_bytes else None
 
+    def measure_memory_bytes(self) -> int:
+        return self._pool.measure_memory_bytes()
+
     def create_work(self, grant: Grant) -> Work:
         key = (grant.trainer, *grant.task_ids, *(member.task for member in grant.members))
         history = self._task_histories.setdefault(key, TaskHistory())

@@ -104,6 +104,12 @@ class TrainerPool:
         process = self._newest.get(program.log_name)
         return process.load_seconds if process else 0.0
 
+    def measure_memory_bytes(self) -> int:
+        """Return the resident memory of the largest leased or idle trainer."""
+        return max(
+            (x.measure_usage().memory_bytes for x in (*self._leased, *self._idle)), default=0
+        )
+
     def has_loaded(self, program: Program, min_seconds: float) -> bool:
         """Return whether an import of the program's code succeeded after at least min_seconds."""
         seconds = self._max_load_seconds.get(astuple(program.trainer))

@@ -46,6 +46,8 @@ export function formatBytes(byteCount) {
   return `${formatAmount(byteCount / 1000 ** exponent)} ${["B", "kB", "MB", "GB", "TB", "PB"][exponent]}`;
 }
 
+export const formatMemory = (megabytes) => (megabytes ? formatBytes(megabytes * 1e6) : MISSING);
+
 export function formatDuration(seconds) {
   const units = [
     [86400, "d"],

@@ -18,7 +18,16 @@ import {
   createTitle,
   setKey,
 } from "./elements.js";
-import { compareText, formatCount, formatPercent, formatPlural, formatRatio, formatTime, MISSING } from "./format.js";
+import {
+  compareText,
+  formatCount,
+  formatMemory,
+  formatPercent,
+  formatPlural,
+  formatRatio,
+  formatTime,
+  MISSING,
+} from "./format.js";
 
 const SHORT_DIGEST_LENGTH = 12;
 
@@ -67,6 +76,8 @@ function createBoxTable(boxes) {
     ["State", createState],
     ["Offline since", (box) => formatTime(box.offline_wall_time)],
     ["Slots", (box) => box.slot_count || MISSING, "number"],
+    boxes.some((box) => box.memory_mb) && ["Memory", (box) => formatMemory(box.memory_mb), "number"],
+    boxes.some((box) => box.gpus) && ["GPUs", (box) => box.gpus || MISSING, "number"],
     ["Running", (box) => formatList(box.running_tasks)],
     boxes.some(isFailing) && ["Last lease failed", (box) => formatList(box.failing_tasks), "text"],
     ["Datasets", (box) => formatList(box.datasets)],

@@ -25,6 +25,7 @@ import {
   formatClusterTime,
   formatCount,
   formatDuration,
+  formatMemory,
   formatMetric,
   formatPercent,
   formatPlural,
@@ -249,6 +250,8 @@ export async function renderTask({ status, fetchJson }, name) {
     fetchJson(`${path}/sites`),
   ]);
   const facts = [`Tenant ${task.tenant}`, `weight ${formatMetric(task.weight)}`, `dataset ${task.spec.dataset}`];
+  if (task.spec.memory_mb) facts.push(`${formatMemory(task.spec.memory_mb)} of memory per lease`);
+  if (task.spec.gpus) facts.push(`${formatPlural(task.spec.gpus, "GPU")} per lease`);
   if (task.group.length > 1) facts.push(`merged with ${task.group.filter((other) => other !== name).join(", ")}`);
   if (task.parent) facts.push(`forked from v${task.parent.version} of ${task.parent.task}`);
   if (task.stop_version !== null) facts.push(`stopped early at v${task.stop_version}`);
