@@ -35,6 +35,20 @@ async def test_grant_that_overtakes_a_receipt_waits_for_it(worker, tmp_path):
     assert get_delta(worker, "box:2")["weight"][1] == 1
 
 
+async def test_restarted_agent_waits_for_an_earlier_receipt(worker, tmp_path, monkeypatch):
+    """The worker that has the first update does not answer, as if paused after its commit."""
+    monkeypatch.setattr(BoxTransferClient, "query_answer", lambda *_: asyncio.Future())
+    async with run_site(worker, write_policy(tmp_path)):
+        await run_lease(worker, "box:1", **FIELDS)
+    async with run_site(worker, write_policy(tmp_path)):
+        await worker.send_grant("box:2", base_versions=[1], **FIELDS)
+        assert await worker.receive_message(Resolve) == Resolve("box:1")
+        await worker.send_message(Receipt("box:1"))
+        await wait_until(lambda: "box:2" in worker.uploads)
+
+    assert get_delta(worker, "box:2")["weight"][1] == 1
+
+
 async def test_lease_revoked_after_its_last_byte_asks_for_its_answer(worker, tmp_path, monkeypatch):
     upload = BoxTransferClient.upload
 

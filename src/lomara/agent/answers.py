@@ -18,6 +18,7 @@ AnswerSource = Callable[[], Awaitable[Receipt | Rejection | None]]
 @dataclass(slots=True)
 class _Update:
     close: Callable[[bool], None]  # Work.close
+    grant: Grant | None
     lease: Lease | None
     query_worker: AnswerSource | None = None
     waiter: asyncio.Task[None] | None = None
@@ -47,14 +48,16 @@ class UnansweredUpdates:
         self,
         lease_id: str,
         close: Callable[[bool], None],
-        lease: Lease | None,
+        grant: Grant | None,
+        lease: Lease | None = None,
         query_worker: AnswerSource | None = None,
     ) -> None:
         """`lease` is None for an update that an earlier process uploaded.
 
         query_worker then precedes the Resolve, which would abandon an update that awaits its sum.
+        `grant` is None if that process left no readable record of it.
         """
-        self._updates[lease_id] = _Update(close, lease, query_worker)
+        self._updates[lease_id] = _Update(close, grant, lease, query_worker)
         if self._is_running:
             self._start_waiter(lease_id, lease)
 
@@ -89,11 +92,11 @@ class UnansweredUpdates:
         """
         if grant.encoding in RESIDUAL_ENCODINGS:
             for lease_id, update in list(self._updates.items()):
-                if update.lease is None:
+                if update.grant is None:
                     continue
-                if any(member not in update.lease.grant.members for member in grant.members):
+                if any(member not in update.grant.members for member in grant.members):
                     continue  # Neither the same job, nor one that was split into it.
-                if update.lease.grant.base_versions >= grant.base_versions:
+                if update.grant.base_versions >= grant.base_versions:
                     continue  # Only a rejected update's base version is leased again.
                 while not update.removed.is_set():
                     with contextlib.suppress(TimeoutError):

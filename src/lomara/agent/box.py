@@ -139,8 +139,8 @@ class Box:
     def restore_upload(self, upload: RestoredUpload) -> None:
         """Before `run`. No byte of it is sent until the leader has confirmed its lease."""
         if upload.is_sent:
-            query_worker = partial(self._recover_answer, upload)
-            self._unanswered.add_update(upload.grant.lease, upload.work.close, None, query_worker)
+            grant, query_worker = upload.grant, partial(self._recover_answer, upload)
+            self._unanswered.add_update(grant.lease, upload.work.close, grant, None, query_worker)
         else:
             self._restored[upload.grant.lease] = upload
 
@@ -475,7 +475,7 @@ class Box:
         if not (lease.is_body_sent or lease.is_restored):
             lease.work.close(is_acknowledged=False)
             return
-        self._unanswered.add_update(lease_id, lease.work.close, lease)
+        self._unanswered.add_update(lease_id, lease.work.close, lease.grant, lease)
 
     def _retain_release(self, release: Release) -> None:
         """The cluster reuses capacity only after its release, so it has every earlier one."""
