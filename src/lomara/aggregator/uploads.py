@@ -50,13 +50,17 @@ class _Upload:
     ticket: Ticket
     digest: str
     slot: Slot
-    scanner: UpdateScanner | None  # None: the update arrived whole.
+    scanner: UpdateScanner | None  # None: the update is validated whole.
     start_time: float = field(default_factory=time.monotonic)
     label: UploadLabel | None = None  # Set once it needs checkpoints.
     connection: Connection | None = None  # The one that is sending the body.
     idle: asyncio.Event = field(default_factory=asyncio.Event)  # Set without a connection.
     idle_time: float = 0.0
     outcome: asyncio.Task[Answer | Failure] | None = None  # Set once the last byte is in.
+
+
+def _is_validated_on_loop(layout: Layout, slot: Slot) -> bool:
+    return layout.size <= _MAX_LOOP_VALIDATION_BYTES and not slot.is_file
 
 
 def _get_min_deadline(context: IngestContext) -> float:
@@ -360,7 +364,10 @@ class UploadReceiver:
         else:
             self._drop_restored_upload(ticket.lease)
             label, slot = None, self._allocate_slot(ticket, request)
-        scanner = UpdateScanner(layout, ticket.encoding)
+        is_small = _is_validated_on_loop(
+            layout, slot
+        )  # One pass costs less than one for each part.
+        scanner = None if is_small else UpdateScanner(layout, ticket.encoding)
         upload = _Upload(ticket, request.digest, slot, scanner, label=label)
         self._uploads[ticket.lease] = upload
         return upload
@@ -390,8 +397,7 @@ class UploadReceiver:
         return slot
 
     async def _receive_body(self, connection: Connection, upload: _Upload) -> None:
-        scanner = upload.scanner
-        assert scanner is not None
+        scan_part = upload.scanner.consume if upload.scanner else lambda _: None
         upload.connection = connection
         upload.idle.clear()
         self._sums.expect_update(upload.ticket)
@@ -402,12 +408,12 @@ class UploadReceiver:
 
         def consume_part(part: memoryview) -> None:
             load.record_bytes(len(part), is_upload=True)
-            scanner.consume(part)
+            scan_part(part)
 
         try:
             if not upload.slot.is_verified:
                 with send_pending_frames(connection):
-                    await upload.slot.verify(scanner.consume)
+                    await upload.slot.verify(scan_part)
             connection.send_header(Continue(upload.slot.received_bytes))
             await upload.slot.receive(connection, consume_part)
             load.record_transfer(is_upload=True)
@@ -431,7 +437,7 @@ class UploadReceiver:
             if (norm := upload.scanner.compute_accepted_norm(upload.digest, max_norm)) is not None:
                 return norm
         arguments = (layout, request.sample_count, upload.digest, self._sums.needs_valid_chunks)
-        if layout.size <= _MAX_LOOP_VALIDATION_BYTES and not slot.is_file:
+        if _is_validated_on_loop(layout, slot):
             return validate_upload(ticket, slot.map_data(), *arguments)
         async with self._validations:
             data = await slot.load_data()

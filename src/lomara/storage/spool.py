@@ -1,6 +1,7 @@
 """Bounded space for unacknowledged uploads: memory first, then reused files.
 
-An upload with a checkpoint has a file in any case, which the next process takes over.
+An upload with a checkpoint has a file in any case, which the next process takes over. The small
+ones in memory share a log instead.
 """
 
 import asyncio
@@ -34,6 +35,7 @@ from lomara.storage.disk_threads import DiskThreads, start_disk_step
 from lomara.storage.file_io import transfer_directly, transfer_range
 from lomara.storage.health import SLOW_STEP_SECONDS, SlownessDetector
 from lomara.storage.peers import MIN_BYTES_PER_SECOND
+from lomara.storage.upload_log import LOG_FILE_NAME, MAX_UPLOAD_BYTES, PartialUpload, UploadLog
 from lomara.transport.connection import Connection, Consumer
 
 logger = logging.getLogger(__name__)
@@ -71,9 +73,9 @@ class Slot(ABC):
         self.received_bytes = 0
         self.is_verified = True  # False while its bytes are those of an earlier process.
 
+    @abstractmethod
     async def verify(self, consume: Consumer) -> None:
-        """Reduce received_bytes to the intact ones, and pass those to `consume` from a thread."""
-        self.is_verified = True
+        """Reduce received_bytes to the intact ones, and pass those to `consume` in any thread."""
 
     @abstractmethod
     async def create_checkpoint(self, label: UploadLabel, is_last: bool) -> Checkpoint | None:
@@ -146,6 +148,7 @@ class Spool:
         self._directory = directory
         self._buffers = buffers
         self._threads = DiskThreads("spool", _THREAD_COUNT)
+        self._log = UploadLog(directory, self._threads)
         self._slowness = SlownessDetector()
         self._tasks = BackgroundTasks()
         self._memory_budget_bytes = memory_bytes
@@ -174,6 +177,11 @@ class Spool:
             slot.restore_checkpoint(item)
             self._used_file_bytes += round_to_size_class(item.size)
             self._file_sizes[path] = slot.received_bytes
+        for label, upload in self._log.read_uploads().items():
+            if label not in slots and (memory_slot := self._allocate_memory(upload.size, 0.0)):
+                memory_slot.copy_bytes(upload.content)
+                memory_slot.is_verified = False
+                slots[label] = memory_slot
         self._file_limit_bytes = self._compute_file_limit(get_usable_disk_bytes(self._directory))
         return slots
 
@@ -183,6 +191,13 @@ class Spool:
         A slot may be released meanwhile. After the last call, its file stays nevertheless.
         """
         self._are_files_kept = is_last
+        logged = {
+            label: slot.get_partial_upload()
+            for label, slot in slots.items()
+            if isinstance(slot, _MemorySlot) and slot.size <= MAX_UPLOAD_BYTES
+        }
+        slots = {label: slot for label, slot in slots.items() if label not in logged}
+        await self._save_log(logged)
         results = [await slot.create_checkpoint(label, is_last) for label, slot in slots.items()]
         checkpoints = [item for item in results if item]
         if checkpoints != self._checkpoints:
@@ -192,6 +207,17 @@ class Spool:
                 self._record_failure(error)
             else:
                 self._checkpoints = checkpoints
+
+    async def _save_log(self, uploads: dict[UploadLabel, PartialUpload]) -> None:
+        """The log takes only the space that the slots leave, and none that they need."""
+        try:
+            max_bytes = self._file_limit_bytes - self._used_file_bytes
+            byte_count = await self._log.save_uploads(uploads, max_bytes)
+        except OSError as error:
+            self._record_failure(error)
+        else:
+            self.written_bytes += byte_count
+            self._file_sizes[self._log.path] = self._log.size
 
     @property
     def capacity_bytes(self) -> int:
@@ -217,8 +243,7 @@ class Spool:
     def store_in_memory(self, content: memoryview) -> Slot | None:
         """Return a copy as a complete upload, or None if `allocate` would not use memory."""
         if slot := self._allocate_memory(len(content), 0.0):
-            slot.map_data()[:] = content
-            slot.received_bytes = slot.size
+            slot.copy_bytes(content)
         return slot
 
     def _allocate_memory(self, size: int, upload_seconds: float) -> "_MemorySlot | None":
@@ -334,7 +359,7 @@ class Spool:
 
 
 def _delete_unlisted_files(directory: Path, checkpoints: list[Checkpoint]) -> None:
-    names = {str(item.file_number) for item in checkpoints}
+    names = {LOG_FILE_NAME, *(str(item.file_number) for item in checkpoints)}
     if checkpoints:
         names.add(INDEX_FILE_NAME)
     for path in directory.iterdir():
@@ -346,6 +371,7 @@ def _delete_unlisted_files(directory: Path, checkpoints: list[Checkpoint]) -> No
 
 class _MemorySlot(Slot):
     is_file = False
+    _serials = count()
 
     def __init__(self, spool: Spool, data: memoryview, upload_seconds: float) -> None:
         super().__init__(len(data))
@@ -354,6 +380,19 @@ class _MemorySlot(Slot):
         self._upload_seconds = upload_seconds
         self._copy: _FileSlot | None = None  # Only the next process reads it.
         self._is_released = False
+        self._serial = next(self._serials)
+
+    def copy_bytes(self, content: memoryview) -> None:
+        """Take `content` as all that has arrived."""
+        self._data[: len(content)] = content
+        self.received_bytes = len(content)
+
+    def get_partial_upload(self) -> PartialUpload:
+        return PartialUpload(self.size, self._data[: self.received_bytes], self._serial)
+
+    async def verify(self, consume: Consumer) -> None:
+        consume(self._data[: self.received_bytes])  # Its records' digests have been checked.
+        self.is_verified = True
 
     async def create_checkpoint(self, label: UploadLabel, is_last: bool) -> Checkpoint | None:
         if self._is_released:
