@@ -2,6 +2,7 @@
 
 import contextlib
 import random
+from collections import Counter
 from types import SimpleNamespace
 from unittest import mock
 
@@ -80,6 +81,35 @@ def test_update_waits_less_if_it_is_superseded_or_its_last_round_needs_a_large_s
 
     assert rule.get_hold_seconds(ticket, 0.0, 10_000) == pytest.approx(expected_seconds, abs=0.4)
     assert rule.is_closed(ticket) == (base_version < 5)
+
+
+@pytest.mark.parametrize("base_version", [5, 4], ids=["current", "superseded"])
+def test_small_sums_of_many_gateways_and_jobs_are_spread(base_version):
+    gateway_count, job_count = 125, 200
+    deadline = RoundDeadline(100.0, 120.0, 3, False, latest_version=5)
+    deadlines = {str(index): deadline for index in range(job_count)}
+    sum_counts = Counter()  # By second.
+
+    for index in range(gateway_count):
+        rule = GatewayFlushRule(f"site-{index}", REAL_TIME_CLOCK, 150.0)
+        rule.set_directory(SimpleNamespace(gateways=[None], other_gateway_count=gateway_count - 1))
+        rule.deadlines = deadlines
+        for job in deadlines:
+            ticket = SimpleNamespace(
+                job=job,
+                tasks=(job,),
+                task_ids=(job,),
+                base_version=base_version,
+                sum_key=(job, ()),
+                model=SimpleNamespace(size=10**4),
+                upload_bytes=10**3,
+                uplink_mbps=1.0,
+                deadline=200.0,
+            )
+            sum_counts[int(rule.get_hold_seconds(ticket, 0.0, 1))] += 1
+
+    assert max(sum_counts.values()) < 1200
+    assert max(sum_counts) < (99 if base_version == 5 else 30)
 
 
 def test_round_that_waits_gets_the_update_at_once():

@@ -14,6 +14,9 @@ from lomara.protocol.values import BYTES_PER_MEGABIT
 # Gateways' send times differ by as long as a sum from each takes at this rate, in cluster seconds,
 # and at most by the interval between two send times.
 SPREAD_BYTES_PER_SECOND = 100e6
+# And by this many real seconds for each gateway and job, since a small sum also costs a request,
+# fsynced copies and a commit. It widens the limit of SUPERSEDED_HOLD_FACTOR too.
+SPREAD_SECONDS_PER_SUM = 0.001
 MIN_INTERVAL_FRACTION = 0.25
 # Real time. A sum is sent this many times its job's recent delivery time before it is needed.
 DELIVERY_MARGIN_FACTOR = 1.5
@@ -121,6 +124,10 @@ class GatewayFlushRule(FlushRule):
         if any(_is_last_round(deadline, ticket.base_version) for deadline in deadlines):
             # Such leases tend to end together, so the last sum can be far larger than recent ones.
             real_seconds += self._expected_counts[ticket.sum_key] * size / ADD_BYTES_PER_SECOND
+        phase = get_send_phase(self._gateway, ticket.job)
+        other_sum_count = (self._gateway_count - 1) * len(self.deadlines)
+        overhead_seconds = self._clock.to_cluster_seconds(other_sum_count * SPREAD_SECONDS_PER_SUM)
+        spread_seconds = overhead_seconds + self._gateway_count * size / SPREAD_BYTES_PER_SECOND
         send_times = (
             compute_send_time(
                 now,
@@ -128,8 +135,8 @@ class GatewayFlushRule(FlushRule):
                 ticket.base_version,
                 self._max_hold_seconds,
                 delivery_seconds=self._clock.to_cluster_seconds(real_seconds),
-                spread_seconds=self._gateway_count * size / SPREAD_BYTES_PER_SECOND,
-                phase=get_send_phase(self._gateway, ticket.job),
+                spread_seconds=spread_seconds,
+                phase=phase,
                 previous_time=self._send_times.get(ticket.sum_key, -math.inf),
                 lease_deadline=ticket.deadline,
             )
@@ -138,7 +145,7 @@ class GatewayFlushRule(FlushRule):
         seconds = min(send_times, default=now) - now
         if any(ticket.base_version < deadline.latest_version for deadline in deadlines):
             upload_seconds = ticket.upload_bytes / (ticket.uplink_mbps * BYTES_PER_MEGABIT)
-            return min(seconds, SUPERSEDED_HOLD_FACTOR * upload_seconds)
+            return min(seconds, SUPERSEDED_HOLD_FACTOR * upload_seconds + phase * overhead_seconds)
         return seconds
 
     def is_closed(self, ticket: Ticket) -> bool:
