@@ -29,6 +29,8 @@ from lomara.verification import history
 
 # Real seconds.
 POLL_INTERVAL_SECONDS = 0.1  # Over all nodes. Each linearizable read costs the cluster a commit.
+# A listing of versions costs the leader time for each task. The interval adds to the publish lag.
+LISTING_SECONDS_PER_TASK = 0.002
 RETRY_SECONDS = 120.0
 RECEIPT_TIMEOUT_SECONDS = 15.0
 FINAL_ROUND_TIMEOUT_SECONDS = 30.0
@@ -162,10 +164,10 @@ class WorkloadDriver:
                     await call_in_thread(self.client.admin.set_task_weight, name, weight)
             self._record(history.WeightSet(clock.get_time(), name, weight))
 
-    async def _wait_for_read_slot(self, address: str) -> None:
-        """The nodes are asked in rotation, one every POLL_INTERVAL_SECONDS."""
-        phase = self._addresses.index(address) * POLL_INTERVAL_SECONDS
-        period = len(self._addresses) * POLL_INTERVAL_SECONDS
+    async def _wait_for_read_slot(self, address: str, interval_seconds: float) -> None:
+        """The nodes are asked in rotation, one every interval_seconds."""
+        phase = self._addresses.index(address) * interval_seconds
+        period = len(self._addresses) * interval_seconds
         await asyncio.sleep(period - (time.monotonic() - phase) % period)
 
     def _connect_node(self, address: str) -> Client:
@@ -176,7 +178,7 @@ class WorkloadDriver:
         node = None
         with self._connect_node(address) as client:
             for name in itertools.cycle(self._weights):
-                await self._wait_for_read_slot(address)
+                await self._wait_for_read_slot(address, POLL_INTERVAL_SECONDS)
                 if name not in self._submitted_tasks:
                     continue
                 # A node may refuse a read during a fault; only a wrong answer is a violation.
@@ -190,9 +192,10 @@ class WorkloadDriver:
     async def _poll_versions(self, address: str, clock: WorkloadClock) -> None:
         """Every node is polled, so that a faulty one does not delay an observation."""
         since_time = 0.0
+        interval_seconds = max(POLL_INTERVAL_SECONDS, LISTING_SECONDS_PER_TASK * len(self._weights))
         with self._connect_node(address) as client:
             while True:
-                await self._wait_for_read_slot(address)
+                await self._wait_for_read_slot(address, interval_seconds)
                 with contextlib.suppress(LomaraError):
                     since_time = await self.observer.poll_versions(client, since_time, clock)
 
