@@ -9,6 +9,9 @@ from scipy.optimize import linprog
 from support.histories import check_events, create_boxes, create_lease, create_task
 
 from lomara.verification import entitlement, history, step_program
+from lomara.verification.eligibility import compute_eligibility
+from lomara.verification.run import index_history
+from lomara.verification.share import compute_entitlements
 
 
 def get_entitled_slots(*parts):
@@ -128,6 +131,18 @@ def test_entitlement_equals_manual_division(case):
     parts, expected = CASES[case]
 
     assert get_entitled_slots(*parts) == pytest.approx(expected, rel=1e-4)
+
+
+@pytest.mark.usefixtures("any_method")
+def test_each_phase_of_staggered_submissions_has_its_own_division():
+    tasks = [create_task(f"t{index}", time=float(index)) for index in range(20)]
+    run = index_history([*create_boxes(60, slot_count=1), *tasks, history.End(20)])
+
+    entitlements = compute_entitlements(run, compute_eligibility(run))
+
+    assert entitlements.start_times.tolist() == list(range(20))
+    expected = np.tri(20) * 60 / np.arange(1, 21)[:, None]
+    assert entitlements.slots == pytest.approx(expected, rel=1e-4)
 
 
 def test_failure_of_the_solver_is_an_error_and_not_a_lower_entitlement(monkeypatch):

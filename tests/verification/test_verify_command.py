@@ -1,12 +1,16 @@
 """`lomara verify` on files that have only the documented fields."""
 
 import json
+import os
+import random
+from pathlib import Path
 
 import pytest
 from typer.testing import CliRunner
 
 from lomara.cli.main import app
 from lomara.protocol.errors import LomaraError
+from lomara.verification import history
 
 LINES = [
     '{"time": 0, "type": "box_up", "box": "b", "site": "s", "slot_count": 1, "compute_units": 4,'
@@ -85,3 +89,29 @@ def test_malformed_history_names_the_cause(verify_shards, lines, expected_text):
 
     assert isinstance(error, LomaraError)
     assert expected_text in error.message
+
+
+def test_files_merge_like_histories_in_memory_whether_or_not_they_are_ordered(tmp_path):
+    generator = random.Random(0)
+    shards = [
+        [history.Ack(generator.randrange(20), f"{shard}:{index}") for index in range(50)]
+        for shard in range(4)
+    ]
+    for shard in shards[::2]:
+        shard.sort(key=lambda event: event.time)
+    paths = [tmp_path / f"shard-{index}.jsonl" for index in range(len(shards))]
+    for path, shard in zip(paths, shards, strict=True):
+        history.write_history(path, shard)
+
+    assert list(history.merge_history_files(paths)) == history.combine_histories(shards)
+
+
+def test_history_is_read_from_a_pipe():
+    read_descriptor, write_descriptor = os.pipe()
+    with open(write_descriptor, "w") as pipe:
+        pipe.write("\n".join(LINES))
+
+    with open(read_descriptor):
+        events = list(history.merge_history_files([Path(f"/dev/fd/{read_descriptor}")]))
+
+    assert len(events) == len(LINES)

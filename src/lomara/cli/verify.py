@@ -1,5 +1,6 @@
 """`lomara verify`."""
 
+from collections.abc import Iterable
 from pathlib import Path
 from typing import Annotated
 
@@ -24,14 +25,17 @@ def verify_history(
     ] = 0.0,
 ) -> None:
     """Check a history against every promise. Exits with status 1 if one is broken."""
-    from lomara.verification.history import combine_histories, read_history, write_history
+    from lomara.runtime.process import tune_process
+    from lomara.verification.history import Event, merge_history_files, write_history
     from lomara.verification.report import create_report
 
     if not 0 <= clock_skew_seconds <= MAX_CLOCK_SKEW_SECONDS:
         raise LomaraError(
             "invalid", f"{clock_skew_seconds=} must be from 0 to {MAX_CLOCK_SKEW_SECONDS}"
         )
-    events = combine_histories(map(read_history, paths))
+    tune_process()  # All files are open at once.
+    events: Iterable[Event] = merge_history_files(paths)
     if combined_path is not None:
+        events = list(events)  # combined_path may be one of `paths`.
         write_history(combined_path, events)
     finish_run(create_report(events, clock_skew_seconds=clock_skew_seconds), report_path)

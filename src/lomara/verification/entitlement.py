@@ -5,10 +5,14 @@ weight; a task stops rising when a linear program over box classes finds that no
 it more, and its part of the tenant's weight passes to the tenant's other tasks.
 """
 
+import copy
+from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple
 
 import numpy as np
 
+from lomara.runtime.process import count_usable_cores
 from lomara.verification.box_classes import classify_boxes
 from lomara.verification.eligibility import BoolArray, Eligibility, FloatArray, IntArray
 from lomara.verification.placement_program import (
@@ -26,6 +30,10 @@ MAX_SIMPLEX_COLUMN_COUNT = 5000
 # point is exactly 0. A blocked task below the fraction is found by the next step, of length 0.
 _LEAST_DUAL = 1e-7
 _LEAST_INTERIOR_DUAL = 1e-3
+# A large program solves this many consecutive segments, and then starts again with whole groups.
+_SEGMENTS_PER_PROGRAM = 8
+
+Segment = tuple[Phase, float, float]  # With its start and end time.
 
 
 class _Step(NamedTuple):
@@ -55,6 +63,23 @@ class EntitlementOracle:
         if self._is_large:
             self._task_groups = group_tasks(self._classes, np.isfinite(self._max_leases))
         self._program = PlacementProgram(self._classes, self._task_groups, is_large=self._is_large)
+
+    def divide_segments(self, segments: Sequence[Segment]) -> list[FloatArray]:
+        """Return divide_slots of each segment. The solver releases the interpreter's lock."""
+        if not self._is_large:
+            return [self.divide_slots(*segment) for segment in segments]
+
+        def divide_batch(start_index: int) -> list[FloatArray]:
+            # While few tasks are pending, each needs its own columns, which would slow every later
+            # segment.
+            oracle = copy.copy(self)
+            oracle._program = PlacementProgram(self._classes, self._task_groups, is_large=True)
+            batch = segments[start_index : start_index + _SEGMENTS_PER_PROGRAM]
+            return [oracle.divide_slots(*segment) for segment in batch]
+
+        with ThreadPoolExecutor(count_usable_cores()) as executor:
+            batches = executor.map(divide_batch, range(0, len(segments), _SEGMENTS_PER_PROGRAM))
+            return [slots for batch in batches for slots in batch]
 
     def divide_slots(self, phase: Phase, start_time: float, end_time: float) -> FloatArray:
         """Return each task's entitled slots, for the mean online fleet of the interval."""

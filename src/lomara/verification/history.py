@@ -3,7 +3,9 @@
 `time` is in workload seconds. A field with a default is an extension that other writers may omit.
 """
 
+import heapq
 import itertools
+import math
 from collections.abc import Callable, Iterable, Iterator
 from operator import attrgetter
 from pathlib import Path
@@ -221,6 +223,8 @@ Recorder = Callable[[Event], None]
 
 _ENCODER = msgspec.json.Encoder()
 _DECODER: msgspec.json.Decoder[Event] = msgspec.json.Decoder(Event)
+_TIME_DECODER = msgspec.json.Decoder(msgspec.defstruct("TimedLine", [("time", float)]))
+_READ_BUFFER_BYTES = 1 << 16
 
 
 def create_slice_event(time: float, lease_id: str, uplink_mbps: float) -> Event:
@@ -259,7 +263,7 @@ def write_history(path: Path, events: Iterable[Event]) -> None:
 def read_history(path: Path) -> Iterator[Event]:
     """Yield the events of one file, in file order."""
     try:
-        file = path.open("rb")
+        file = path.open("rb", buffering=_READ_BUFFER_BYTES)
     except OSError as error:
         raise LomaraError("not_found", f"cannot read {path}: {error.strerror}") from None
     with file:
@@ -275,3 +279,28 @@ def read_history(path: Path) -> Iterator[Event]:
 def combine_histories(shards: Iterable[Iterable[Event]]) -> list[Event]:
     """Order the events of several writers by time. Ties keep shard order, then line order."""
     return sorted(itertools.chain.from_iterable(shards), key=attrgetter("time"))
+
+
+def merge_history_files(paths: Iterable[Path]) -> Iterator[Event]:
+    """Yield the events of combine_histories. Only a file that is not ordered is held in memory."""
+    shards = [
+        read_history(path) if _is_ordered(path) else combine_histories([read_history(path)])
+        for path in paths
+    ]
+    return heapq.merge(*shards, key=attrgetter("time"))
+
+
+def _is_ordered(path: Path) -> bool:
+    """Return False for a pipe, which can be read only once. read_history reports the errors."""
+    previous_time = -math.inf
+    try:
+        if not path.is_file():
+            return False
+        with path.open("rb", buffering=_READ_BUFFER_BYTES) as file:
+            for time in map(attrgetter("time"), map(_TIME_DECODER.decode, file)):
+                if time < previous_time:
+                    return False
+                previous_time = time
+    except (OSError, msgspec.DecodeError, UnicodeDecodeError):
+        return False
+    return True

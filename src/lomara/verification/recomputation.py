@@ -80,7 +80,7 @@ def _compare_sketches(run: Run, version: VersionPublished, model_norm: float) ->
     sketches = []
     for lease_id, weight in zip(version.leases, version.weights, strict=True):
         lease = run.leases.get(lease_id)
-        sketch = lease.sketch.get(version.task, []) if lease and lease.sketch else []
+        sketch = (lease.sketch or {}).get(version.task, []) if lease else []
         if lease is None or len(sketch) != len(version.sketch):
             return f"no box recorded sending the update of lease {lease_id}"
         if not 0 < weight <= (lease.sample_count or 0):

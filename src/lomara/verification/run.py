@@ -2,9 +2,11 @@
 
 import math
 from collections import defaultdict
-from collections.abc import Iterable, Mapping
+from collections.abc import Hashable, Iterable, Mapping
 from dataclasses import dataclass, field
+from typing import Any, TypeVar
 
+import msgspec
 from msgspec import Struct
 from msgspec.structs import astuple, replace
 
@@ -13,6 +15,10 @@ from lomara.verification import history
 from lomara.verification.history import BoxUp, Event, LeaseStart, Outcome, TaskStart
 
 _TaskEvent = TaskStart | history.TaskStop | history.WeightSet | LeaseStart
+_Value = TypeVar("_Value", bound=Hashable)
+
+_SKETCH_ENCODER = msgspec.msgpack.Encoder()
+_SKETCH_DECODER = msgspec.msgpack.Decoder(dict[str, list[float]])
 
 
 class Session(Struct, gc=False):
@@ -30,13 +36,17 @@ class LeaseRecord(Struct, gc=False):
     outcome: Outcome | None = None
     ack_time: float | None = None
     sample_count: int | None = None
-    sketch: dict[str, list[float]] | None = None
+    packed_sketch: bytes | None = None  # It takes a fifth of the memory of the objects.
     # (time, uplink_mbps) of each later slice, which is 0 for a suspension.
     changes: list[tuple[float, float]] | None = None
     upload_rates: list[tuple[float, float]] | None = None
     upload_bytes: int | None = None
     download_bytes: int | None = None
     work_fraction: float | None = None  # Of an elastic lease's update.
+
+    @property
+    def sketch(self) -> dict[str, list[float]] | None:
+        return _SKETCH_DECODER.decode(self.packed_sketch) if self.packed_sketch else None
 
 
 class Phase(Struct):
@@ -80,6 +90,13 @@ def index_history(events: Iterable[Event]) -> Run:
     task_events: list[_TaskEvent] = []
     groups: dict[str, tuple[str, ...]] = {}
     evaluated_tasks: set[str] = set()
+    shared_values: dict[Any, Any] = {}
+
+    def intern_value(value: _Value) -> _Value:
+        """A decoder allocates each repeated name again."""
+        shared: _Value = shared_values.setdefault(value, value)
+        return shared
+
     time = -math.inf
     for event in events:
         if event.time < time:
@@ -89,6 +106,9 @@ def index_history(events: Iterable[Event]) -> Run:
         time = event.time
         # isinstance is five times slower when it fails, because Struct has a metaclass.
         if type(event) is LeaseStart:
+            event.box, event.tasks = intern_value(event.box), intern_value(event.tasks)
+            event.node = intern_value(event.node)
+            event.base_versions = intern_value(event.base_versions)
             if event.lease in leases:
                 run.repeated_leases.append(event)
             else:
@@ -107,7 +127,9 @@ def index_history(events: Iterable[Event]) -> Run:
                 )
             if lease.outcome is None:
                 lease.end_time, lease.outcome = time, event.outcome
-                lease.sample_count, lease.sketch = event.sample_count, event.sketch
+                lease.sample_count = event.sample_count
+                if event.sketch is not None:
+                    lease.packed_sketch = _SKETCH_ENCODER.encode(event.sketch)
                 lease.work_fraction = event.work_fraction
                 lease.upload_rates = event.upload_rates
                 lease.upload_bytes, lease.download_bytes = event.upload_bytes, event.download_bytes

@@ -203,10 +203,14 @@ def compute_entitlements(run: Run, eligibility: Eligibility) -> Entitlements:
             )
             for is_eligible in {c.tobytes(): c for c in eligibility.is_eligible.T}.values()
         ]
-        rows = [
-            [start_time, end_time, *oracle.divide_slots(phase, start_time, end_time)]
+        intervals = [
+            (phase, start_time, end_time)
             for phase in run.phases
             for start_time, end_time in pairwise(_split_phase(phase, fleets))
+        ]
+        rows = [
+            [*interval[1:], *slots]
+            for interval, slots in zip(intervals, oracle.divide_segments(intervals), strict=True)
         ]
     segments = np.array(rows, float).reshape(-1, 2 + len(run.tasks))
     return Entitlements(segments[:, 0], segments[:, 1], segments[:, 2:])
