@@ -6,6 +6,7 @@ import itertools
 import time
 from collections.abc import Awaitable, Callable
 from pathlib import Path
+from typing import TypeVar
 
 from msgspec.structs import asdict, replace
 
@@ -34,6 +35,12 @@ LISTING_SECONDS_PER_TASK = 0.002
 RETRY_SECONDS = 120.0
 RECEIPT_TIMEOUT_SECONDS = 15.0
 FINAL_ROUND_TIMEOUT_SECONDS = 30.0
+# Between two reads of a task that awaits its last round, for each task of the workload.
+FINAL_POLL_SECONDS_PER_TASK = 0.02
+# More requests at once time out in the leader's queue, and each retry adds a TLS handshake.
+MAX_CONCURRENT_REQUEST_COUNT = 16
+
+_Result = TypeVar("_Result")
 
 
 class WorkloadDriver:
@@ -58,6 +65,7 @@ class WorkloadDriver:
         self._submitted_tasks: list[str] = []
         self._stopped_tasks: set[str] = set()
         self._task_locks = {task.name: asyncio.Lock() for task in workload.tasks}
+        self._request_slots = asyncio.Semaphore(MAX_CONCURRENT_REQUEST_COUNT)
         self.client = Client(profile, retry_seconds=RETRY_SECONDS)
         self._addresses = self.client.profile.coordinators
         self._prepare_cluster()
@@ -107,6 +115,10 @@ class WorkloadDriver:
                 *(self._poll_versions(address, clock) for address in self._addresses),
             )
 
+    async def _send_request(self, method: Callable[..., _Result], *arguments: object) -> _Result:
+        async with self._request_slots:
+            return await call_in_thread(method, *arguments)
+
     async def _record_end(self) -> None:
         await self._traffic.take_sample()
         self._record(
@@ -138,7 +150,7 @@ class WorkloadDriver:
             task = replace(task, weight=self._weights[name])
             spec = create_task_spec(self.workload, task)
             quality = self.observer.qualities[name]
-            await call_in_thread(self.client.submit_task, spec, self._models.pop(name))
+            await self._send_request(self.client.submit_task, spec, self._models.pop(name))
             self._submitted_tasks.append(name)
             tenant_weight = self._tenant_weights[task.tenant]
             line = create_task_start(clock.get_time(), task, tenant_weight)
@@ -146,7 +158,7 @@ class WorkloadDriver:
         if task.stop_seconds is not None and task.stop_seconds < self.workload.duration_seconds:
             await clock.sleep_until(task.stop_seconds)
             self._record(history.TaskStop(clock.get_time(), name))
-            await call_in_thread(self.client.cancel_task, name)
+            await self._send_request(self.client.cancel_task, name)
             self._stopped_tasks.add(name)
 
     async def _change_weights(self, clock: WorkloadClock) -> None:
@@ -202,7 +214,7 @@ class WorkloadDriver:
     async def _pause_task(self, name: str) -> None:
         """No further grant may suspend a lease that the last window needs."""
         try:
-            await call_in_thread(self.client.pause_task, name)
+            await self._send_request(self.client.pause_task, name)
         except LomaraError as error:
             if error.code != "conflict":  # The task has already ended.
                 raise
@@ -210,12 +222,14 @@ class WorkloadDriver:
     async def _drain_task(self, name: str, clock: WorkloadClock) -> None:
         """Cancel the task. Publishing its waiting updates proves that they were stored."""
         if name not in self._stopped_tasks:
-            await call_in_thread(self.client.cancel_task, name)
+            await self._send_request(self.client.cancel_task, name)
         get_time = asyncio.get_running_loop().time
         deadline = get_time() + FINAL_ROUND_TIMEOUT_SECONDS
         open_time = None
+        poll_seconds = FINAL_POLL_SECONDS_PER_TASK * len(self._submitted_tasks)
+        poll_seconds = max(poll_seconds, 2 * POLL_INTERVAL_SECONDS)
         while get_time() < deadline:
-            detail = await call_in_thread(self.client.get_task, name)
+            detail = await self._send_request(self.client.get_task, name)
             open_round = detail.open_round
             if not open_round.merging and open_round.box_count < detail.spec.min_updates:
                 break
@@ -225,10 +239,10 @@ class WorkloadDriver:
                 open_time = open_round.open_time
                 round_seconds = clock.to_real_seconds(detail.spec.round_seconds)
                 deadline = get_time() + round_seconds + FINAL_ROUND_TIMEOUT_SECONDS
-            await asyncio.sleep(2 * POLL_INTERVAL_SECONDS)
+            await asyncio.sleep(poll_seconds)
         while True:
-            pending = await call_in_thread(self.client.list_pending_leases, name)
+            pending = await self._send_request(self.client.list_pending_leases, name)
             if self.observer.close_task(name, pending.latest_version):
                 break
-            await asyncio.sleep(POLL_INTERVAL_SECONDS)
+            await asyncio.sleep(poll_seconds)
         self._record(history.Pending(clock.get_time(), name, pending.leases, is_cancelled=True))
