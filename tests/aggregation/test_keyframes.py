@@ -88,5 +88,8 @@ def test_first_patch_leads_from_the_keyframe_to_an_equally_accurate_version(chan
     assert step <= max(1.01 * plain_step, keyframe_step / 16_000)
     residual = view_tensors(result.optimizer_state)["residual/large"][: exact.size]
     np.testing.assert_allclose(published["large"] + residual.reshape(exact.shape), exact, atol=2e-6)
-    base = keyframe_step * np.rint(tensors["large"] / keyframe_step)
-    np.testing.assert_array_equal(base, view_tensors(keyframe)["large"])
+    for name, trained in view_tensors(keyframe).items():
+        base = tensors[name]
+        if step := result.rounding.keyframe_steps.get(name):
+            base = (step * np.rint(base.astype(float) / step)).astype(base.dtype)
+        np.testing.assert_array_equal(base, trained, name)

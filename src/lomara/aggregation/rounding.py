@@ -47,7 +47,7 @@ _MAX_RELATIVE_STEP = 0.975 / ROUNDING_THRESHOLD
 class Rounding(NamedTuple):
     patch: bytes
     steps: dict[str, float]  # Of each tensor that was rounded.
-    keyframe_steps: dict[str, float]  # Of those whose base is a keyframe's.
+    keyframe_steps: dict[str, float]  # Of each tensor that the base's keyframe rounds, if any.
 
 
 class _RoundedTensor(NamedTuple):
@@ -129,8 +129,7 @@ def round_model(
         records[name].append(coded)
     parts = [part for name in layout.tensors for part in records[name]]
     steps = {name: step for name, step in steps.items() if step}
-    keyframe_steps = {name: step for name, step in keyframe_steps.items() if name in steps}
-    return Rounding(b"".join([PATCH_MAGIC, *parts]), steps, keyframe_steps)
+    return Rounding(b"".join([PATCH_MAGIC, *parts]), steps, dict(keyframe_steps))
 
 
 def add_rounding(
