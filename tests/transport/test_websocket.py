@@ -149,12 +149,12 @@ async def test_batched_connections_deliver_messages_and_closes(monkeypatch: pyte
             client.socket.send_text(b"message")
         await wait_until(lambda count=count: all(len(item.messages) == count for item in servers))
         await wait_until(lambda: poller._is_idle)
-    assert len(poller._callbacks) == 38
+    assert len(poller._callbacks) == 40
     for client in clients:
         client.socket.abort()
 
     await wait_until(lambda: all(server.close_reasons for server in servers))
-    assert not poller._callbacks and not poller._loop_descriptors
+    assert not poller._callbacks and not poller._loop_callbacks
 
 
 async def test_upgrade_is_accepted_with_the_key_of_the_standard(streams):

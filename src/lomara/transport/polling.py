@@ -7,8 +7,8 @@ from collections.abc import Callable
 
 # With fewer readers, the event loop polls them itself.
 MIN_READER_COUNT = 256
-# Real seconds between two batches.
-_INTERVAL_SECONDS_PER_READER = 10e-6
+# Real seconds between two batches, for each reader beyond that count.
+_INTERVAL_SECONDS_PER_READER = 50e-6
 _MAX_INTERVAL_SECONDS = 0.05
 _MAX_BATCH_SIZE = 256  # Bounds one iteration of the event loop.
 
@@ -21,15 +21,15 @@ class BatchPoller:
     """
 
     def __init__(self) -> None:
-        self._loop_descriptors: set[int] = set()
+        self._loop_callbacks: dict[int, Callable[[], object]] = {}
         self._callbacks: dict[int, Callable[[], object]] = {}
         self._epoll: select.epoll | None = None
         self._is_idle = True  # The event loop polls `_epoll`, and no batch is scheduled.
 
     def add_reader(self, descriptor: int, callback: Callable[[], object]) -> None:
         loop = asyncio.get_running_loop()
-        if len(self._loop_descriptors) < MIN_READER_COUNT and not self._callbacks:
-            self._loop_descriptors.add(descriptor)
+        if len(self._loop_callbacks) < MIN_READER_COUNT and not self._callbacks:
+            self._loop_callbacks[descriptor] = callback
             loop.add_reader(descriptor, callback)
             return
         if self._epoll is None:
@@ -37,13 +37,18 @@ class BatchPoller:
             loop.add_reader(self._epoll.fileno(), self._run_batch, self._epoll)
         self._epoll.register(descriptor, select.EPOLLIN)
         self._callbacks[descriptor] = callback
+        while self._loop_callbacks:  # They would cause most of the wake-ups.
+            descriptor, callback = self._loop_callbacks.popitem()
+            loop.remove_reader(descriptor)
+            self._epoll.register(descriptor, select.EPOLLIN)
+            self._callbacks[descriptor] = callback
 
     def remove_reader(self, loop: asyncio.AbstractEventLoop, descriptor: int) -> None:
         if self._epoll is not None and descriptor in self._callbacks:
             del self._callbacks[descriptor]
             self._epoll.unregister(descriptor)
         else:
-            self._loop_descriptors.discard(descriptor)
+            self._loop_callbacks.pop(descriptor, None)
             loop.remove_reader(descriptor)
 
     def _run_batch(self, epoll: select.epoll) -> None:
@@ -56,7 +61,7 @@ class BatchPoller:
         if len(events) == _MAX_BATCH_SIZE:
             loop.call_soon(self._run_batch, epoll)
         elif events:
-            interval = _INTERVAL_SECONDS_PER_READER * len(self._callbacks)
+            interval = _INTERVAL_SECONDS_PER_READER * (len(self._callbacks) - MIN_READER_COUNT)
             loop.call_later(min(interval, _MAX_INTERVAL_SECONDS), self._run_batch, epoll)
         for descriptor, _ in events:
             if callback := self._callbacks.get(descriptor):
