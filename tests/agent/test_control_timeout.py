@@ -1,5 +1,6 @@
-"""A box waits longer for a worker that it knows to be slow."""
+"""When a box sends heartbeats, and how long it waits for their echoes."""
 
+import random
 import socket
 
 import pytest
@@ -7,6 +8,7 @@ import pytest
 from lomara.agent.control import ControlConnection, HeartbeatTimers, encode_message
 from lomara.protocol.box import Heartbeat
 from lomara.transport.stream import SocketStream
+from lomara.transport.websocket import WebSocket
 
 
 @pytest.mark.parametrize(
@@ -28,3 +30,34 @@ async def test_timeout_follows_the_recent_delays_of_the_echoes(echo_delays, expe
             silent_seconds += 1
 
     assert silent_seconds == expected_seconds
+
+
+@pytest.mark.parametrize("seed", range(20))
+async def test_heartbeat_is_sent_exactly_when_a_direction_has_been_idle(seed, monkeypatch):
+    generator, interval, payloads = random.Random(seed), 10, []
+    monkeypatch.setattr(WebSocket, "send_text", lambda _, payload: payloads.append(payload))
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        stream = SocketStream(socket.create_connection(server.getsockname()), 60.0)
+        connection = ControlConnection("worker", stream, b"", HeartbeatTimers())
+        connection.start_heartbeats(interval_seconds=interval, timeout_seconds=8.0)
+        while not payloads:
+            connection.count_tick()
+        connection.on_message(payloads.pop())
+        output_probability, input_probability = generator.choices([0, 0.1, 0.5], k=2)
+        output_tick = input_tick = 0
+
+        for tick in range(1, 200):
+            connection.count_tick()
+
+            assert len(payloads) == (tick - min(output_tick, input_tick) == interval)
+            if payloads:
+                connection.on_message(payloads.pop())
+                output_tick = input_tick = tick
+            if generator.random() < output_probability:
+                connection.send_message(b"release")
+                payloads.pop()
+                output_tick = tick
+            if generator.random() < input_probability:
+                connection.on_message(b"grant")
+                input_tick = tick
+        connection.socket.abort()

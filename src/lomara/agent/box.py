@@ -344,7 +344,7 @@ class Box:
         except LomaraError as error:
             connection.socket.abort(error.message)  # The next Hello supersedes the message.
         else:
-            connection.socket.send_text(encoded_message)
+            connection.send_message(encoded_message)
 
     async def _send_evaluation(self, evaluation: Evaluation) -> None:
         """Send it once. If the connection loses it, the cluster leases the evaluation again."""

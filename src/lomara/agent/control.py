@@ -79,6 +79,8 @@ class ControlConnection:
         "_schedule",
         "_silent_tick_count",
         "_slow_tick_count",
+        "_ticks_since_input",
+        "_ticks_since_output",
         "_ticks_until_heartbeat",
         "_ticks_until_timeout",
         "_timeout_tick_count",
@@ -100,6 +102,7 @@ class ControlConnection:
         self._timers = timers
         self._schedule: _Schedule | None = None
         self._interval_tick_count = self._timeout_tick_count = self._ticks_until_heartbeat = 0
+        self._ticks_since_input = self._ticks_since_output = 0
         self._silent_tick_count = 0  # Since the first heartbeat without an echo.
         self._slow_tick_count = 0  # The least timeout, after a late echo.
         self._inbox: deque[bytes] = deque()
@@ -127,13 +130,17 @@ class ControlConnection:
         except (msgspec.DecodeError, LomaraError) as error:
             raise ConnectionError(f"malformed control message: {error}") from None
 
+    def send_message(self, encoded_message: bytes) -> None:
+        self._ticks_since_output = 0
+        self.socket.send_text(encoded_message)
+
     def start_heartbeats(self, interval_seconds: float, timeout_seconds: float) -> None:
         """The connection ends if nothing arrives within timeout_seconds of a heartbeat."""
         self._stop_heartbeats()
         if self._close_reason is None:
             tick_count = math.ceil(interval_seconds / _PROBE_INTERVAL_SECONDS)
             self._schedule = schedule = _Schedule(self.address, interval_seconds / tick_count)
-            self._interval_tick_count = tick_count
+            self._interval_tick_count = self._ticks_since_output = tick_count
             self._ticks_until_heartbeat = random.randint(1, tick_count)
             self._timeout_tick_count = _count_ticks(schedule, timeout_seconds)
             self._timers.add(schedule, self)
@@ -150,7 +157,11 @@ class ControlConnection:
             self.socket.abort("the worker did not answer a heartbeat")
             return
         self._ticks_until_heartbeat -= 1
-        if self._ticks_until_heartbeat <= 0:
+        self._ticks_since_input += 1
+        self._ticks_since_output += 1
+        # Other messages in both directions prove as much as a heartbeat and its echo.
+        idle_tick_count = max(self._ticks_since_input, self._ticks_since_output)
+        if self._ticks_until_heartbeat <= 0 and idle_tick_count >= self._interval_tick_count:
             self._send_heartbeat(self._timeout_tick_count)
         if self._ticks_until_timeout is not None:
             self._ticks_until_timeout -= 1
@@ -161,7 +172,7 @@ class ControlConnection:
         timeout_tick_count = max(timeout_tick_count, self._slow_tick_count)
         if self._ticks_until_timeout is None or timeout_tick_count < self._ticks_until_timeout:
             self._ticks_until_timeout = timeout_tick_count
-        self.socket.send_text(_HEARTBEAT)
+        self.send_message(_HEARTBEAT)
 
     def _stop_heartbeats(self) -> None:
         if self._schedule is not None:
@@ -179,7 +190,8 @@ class ControlConnection:
             late_count = _DELAY_FACTOR * self._silent_tick_count * (self._silent_tick_count > 1)
             max_count = math.ceil(_MAX_SLOW_SECONDS / self._schedule.tick_seconds)
             self._slow_tick_count = max(min(late_count, max_count), self._slow_tick_count - 1)
-        self._ticks_until_timeout, self._silent_tick_count = None, 0
+        self._ticks_until_timeout = None
+        self._silent_tick_count = self._ticks_since_input = 0
         if is_channel_message(payload):
             self.multiplexer.receive_message(payload)
         elif payload != _HEARTBEAT:
