@@ -34,6 +34,14 @@ def test_scales_multiply_counts_sizes_and_rates():
     assert (workload.tasks[0].update_mb, workload.tasks[0].round_seconds) == (100, 300)
 
 
+def test_target_updates_is_scaled_and_submitted():
+    workload = load_workload("short-rounds", Scale(fleet_scale=2))
+
+    specs = [create_task_spec(workload, task) for task in workload.tasks]
+
+    assert [spec.target_updates for spec in specs] == [16, 16, "all"]
+
+
 @pytest.mark.parametrize("value", [0, -1, float("nan"), float("inf")])
 def test_scale_must_be_positive(value):
     with pytest.raises(LomaraError, match="--size-scale"):

@@ -19,7 +19,10 @@ WorkloadArgument = Annotated[
     str, typer.Argument(metavar="WORKLOAD", help="A workload file, or a built-in workload's name.")
 ]
 FleetScaleOption = Annotated[
-    float, typer.Option("--fleet-scale", help="Multiplies box_count, min_updates and max_leases.")
+    float,
+    typer.Option(
+        "--fleet-scale", help="Multiplies box_count, min_updates, target_updates and max_leases."
+    ),
 ]
 SizeScaleOption = Annotated[
     float, typer.Option("--size-scale", help="Multiplies update_mb and every link rate.")

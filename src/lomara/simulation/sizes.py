@@ -25,7 +25,9 @@ def describe_task_model(task: WorkloadTask) -> ModelInfo:
 
 
 def create_task_start(time: float, task: WorkloadTask, tenant_weight: float) -> TaskStart:
-    line = TaskStart(time, task.name, tenant_weight, **asdict(task))
+    fields = asdict(task)
+    del fields["target_updates"]  # No promise depends on it.
+    line = TaskStart(time, task.name, tenant_weight, **fields)
     if task.encoding != "native":
         info = describe_task_model(task)
         upload_bytes = info.update_bytes

@@ -140,6 +140,7 @@ class WorkloadTask(Table, frozen=True):
     gpus: GpuCount = 0
     sites: SiteSelection | None = None
     min_sites: PositiveInt = 1
+    target_updates: PositiveInt | Literal["all"] | None = None
 
     @property
     def update_bytes(self) -> int:
@@ -293,6 +294,9 @@ def scale_workload(workload: Workload, scale: Scale) -> Workload:
             update_mb=task.update_mb * size,
             uplink_mbps=None if task.uplink_mbps is None else task.uplink_mbps * size,
             min_updates=scale_count(task.min_updates),
+            target_updates=scale_count(task.target_updates)
+            if isinstance(task.target_updates, int)
+            else task.target_updates,
             max_leases=None if task.max_leases is None else scale_count(task.max_leases),
         )
         for task in workload.tasks
@@ -317,6 +321,7 @@ def create_task_spec(workload: Workload, task: WorkloadTask) -> TaskSpec:
         train_seconds=task.train_seconds,
         round_seconds=task.round_seconds,
         min_updates=task.min_updates,
+        target_updates=task.target_updates,
         weight=task.weight,
         compute_units=task.compute_units,
         memory_mb=task.memory_mb,
