@@ -145,6 +145,16 @@ def test_each_phase_of_staggered_submissions_has_its_own_division():
     assert entitlements.slots == pytest.approx(expected, rel=1e-4)
 
 
+def test_large_program_solves_simultaneous_submissions_once(monkeypatch):
+    monkeypatch.setattr(entitlement, "MAX_SIMPLEX_COLUMN_COUNT", 0)
+    tasks = [create_task(f"t{index}", time=0.004 * index) for index in range(6)]
+    run = index_history([*create_boxes(60, slot_count=1), *tasks, history.End(20)])
+
+    slots = compute_entitlements(run, compute_eligibility(run)).slots
+
+    assert slots[:, 0] == pytest.approx([20, 20, 20, 10, 10, 10], rel=1e-4)
+
+
 def test_failure_of_the_solver_is_an_error_and_not_a_lower_entitlement(monkeypatch):
     monkeypatch.setattr(step_program.StepProgram, "maximize_step", lambda *arguments: None)
 

@@ -31,7 +31,10 @@ MAX_SIMPLEX_COLUMN_COUNT = 5000
 _LEAST_DUAL = 1e-7
 _LEAST_INTERIOR_DUAL = 1e-3
 # A large program solves this many consecutive segments, and then starts again with whole groups.
-_SEGMENTS_PER_PROGRAM = 8
+_SEGMENTS_PER_PROGRAM = 4
+# With a large program, the segments that start at most this long before another get its division.
+# One commit answers many submissions, whose recorded times differ only by the client's threads.
+SIMULTANEOUS_SECONDS = 0.01
 
 Segment = tuple[Phase, float, float]  # With its start and end time.
 
@@ -68,18 +71,24 @@ class EntitlementOracle:
         """Return divide_slots of each segment. The solver releases the interpreter's lock."""
         if not self._is_large:
             return [self.divide_slots(*segment) for segment in segments]
+        solved: list[Segment] = []  # The latest first.
+        indexes: list[int] = []  # In `solved`, of each segment.
+        for segment in reversed(segments):
+            if not solved or segment[1] < solved[-1][1] - SIMULTANEOUS_SECONDS:
+                solved.append(segment)
+            indexes.append(len(solved) - 1)
 
         def divide_batch(start_index: int) -> list[FloatArray]:
-            # While few tasks are pending, each needs its own columns, which would slow every later
-            # segment.
+            # While few tasks are pending, each needs its own columns, which slow other segments.
             oracle = copy.copy(self)
             oracle._program = PlacementProgram(self._classes, self._task_groups, is_large=True)
-            batch = segments[start_index : start_index + _SEGMENTS_PER_PROGRAM]
+            batch = solved[start_index : start_index + _SEGMENTS_PER_PROGRAM]
             return [oracle.divide_slots(*segment) for segment in batch]
 
         with ThreadPoolExecutor(count_usable_cores()) as executor:
-            batches = executor.map(divide_batch, range(0, len(segments), _SEGMENTS_PER_PROGRAM))
-            return [slots for batch in batches for slots in batch]
+            batches = executor.map(divide_batch, range(0, len(solved), _SEGMENTS_PER_PROGRAM))
+            divisions = [slots for batch in batches for slots in batch]
+        return [divisions[index] for index in reversed(indexes)]
 
     def divide_slots(self, phase: Phase, start_time: float, end_time: float) -> FloatArray:
         """Return each task's entitled slots, for the mean online fleet of the interval."""
