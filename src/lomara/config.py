@@ -22,6 +22,7 @@ from lomara.protocol.addresses import LOOPBACK_HOST, format_address, get_local_h
 from lomara.protocol.api import Authorities
 from lomara.protocol.cells import MAX_CELL_COUNT, ROOT_CELL
 from lomara.protocol.errors import LomaraError
+from lomara.protocol.timing import DEFAULT_TIMING, TimingConfig
 from lomara.protocol.validation import convert_table
 from lomara.protocol.values import Name, PositiveFloat, PositiveInt
 from lomara.runtime.paths import expand_path
@@ -340,6 +341,7 @@ class NodeConfig:
     ticket_secret: bytes = field(repr=False)
     cell: int = ROOT_CELL
     alternate_ticket_secret: bytes = field(default=b"", repr=False)
+    timing: TimingConfig = DEFAULT_TIMING
 
     @cached_property
     def authorities(self) -> Authorities | None:

@@ -11,12 +11,12 @@ from msgspec.structs import replace
 
 from lomara.coordinator.replication import driver as driver_module
 from lomara.coordinator.replication import isolation
-from lomara.coordinator.replication.takeover import MIN_TAKEOVER_SECONDS
 from lomara.core.blobs import add_blob
 from lomara.core.state import ClusterState, Worker
 from lomara.leadership.controller import Controller
 from lomara.protocol.health import WorkerHealth
 from lomara.protocol.link import LINK_PATH, WorkerInfo
+from lomara.protocol.timing import DEFAULT_TIMING, TimingConfig
 from lomara.protocol.values import Blob
 from lomara.security.identity import Identity
 from lomara.testing.api_cluster import wait_until
@@ -212,7 +212,7 @@ async def test_follower_tells_the_leader_of_an_unrevoked_gateways_request(api_cl
 async def elect_successor(api_cluster, slowest_name):
     """Make the leader resign while `slowest_name` has the longest takeover timeout."""
     for name, driver in api_cluster.drivers.items():
-        seconds = MIN_TAKEOVER_SECONDS * (2 if name == slowest_name else 1)
+        seconds = DEFAULT_TIMING.min_takeover_seconds * (2 if name == slowest_name else 1)
         # A stall of this process must not depose an active leader.
         driver._takeover.get_seconds = lambda _, x=seconds: 3600.0 if api_cluster.leader else x
     api_cluster.drivers[api_cluster.leader].resign("a site is cut off")
@@ -222,7 +222,7 @@ async def elect_successor(api_cluster, slowest_name):
 @pytest.mark.slow
 async def test_resignations_rotate_through_all_coordinators(api_cluster, monkeypatch):
     """A site may reach only the coordinator with the longest takeover timeout."""
-    monkeypatch.setattr(driver_module, "RESIGNED_TAKEOVER_DELAY_SECONDS", 20.0)
+    monkeypatch.setattr(TimingConfig, "resigned_takeover_delay_seconds", 20.0)
     first = api_cluster.leader
     second = await elect_successor(api_cluster, None)
     (third,) = api_cluster.drivers.keys() - {first, second}
@@ -242,7 +242,7 @@ async def test_resigning_leader_waits_for_a_follower_that_resigned_before_it(api
 
 @pytest.mark.slow
 async def test_earlier_resignation_does_not_delay_a_failover(api_cluster, monkeypatch):
-    monkeypatch.setattr(driver_module, "RESIGNED_TAKEOVER_DELAY_SECONDS", 3600.0)
+    monkeypatch.setattr(TimingConfig, "resigned_takeover_delay_seconds", 3600.0)
     first = api_cluster.leader
     await elect_successor(api_cluster, None)
     await api_cluster.wait_for_replicas()

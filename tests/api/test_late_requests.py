@@ -9,6 +9,7 @@ import pytest
 from lomara.coordinator.api import arrivals, forwarding
 from lomara.core.cluster import requests
 from lomara.protocol import api, bundles, routes
+from lomara.protocol.timing import TimingConfig
 from lomara.testing.api_cluster import MEMBER, create_spec, wait_until
 
 KEY_HEADERS = {api.IDEMPOTENCY_HEADER: "key"}
@@ -52,7 +53,7 @@ async def start_delayed_call(monkeypatch, call, operation):
             await released.wait()
         return await run_operation(self, envelope)
 
-    monkeypatch.setattr(forwarding, "LEADER_TIMEOUT_SECONDS", 300)
+    monkeypatch.setattr(TimingConfig, "forwarding_timeout_seconds", 300)
     monkeypatch.setattr(forwarding.LeaderForwarder.post_to_coordinator, "__defaults__", (300,))
     monkeypatch.setattr(forwarding.LeaderForwarder, "run_operation", delay_operation)
     task = asyncio.create_task(call)

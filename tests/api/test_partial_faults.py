@@ -6,12 +6,12 @@ from unittest import mock
 import pytest
 
 from lomara.coordinator.api import transfers
-from lomara.coordinator.replication import isolation
 from lomara.core import blobs
 from lomara.core.commands import SetDraining
 from lomara.protocol import routes
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.link import LINK_PATH
+from lomara.protocol.timing import DEFAULT_TIMING
 from lomara.security.credentials import Credentials
 from lomara.storage.peers import BlobPeers
 from lomara.testing.api_cluster import AGGREGATORS, create_model, wait_until
@@ -78,7 +78,7 @@ async def test_leader_resigns_only_if_a_follower_reaches_the_missing_aggregators
     api_cluster.silent_nodes.update(AGGREGATORS)
 
     with mock.patch.object(term, "resign", wraps=term.resign) as resign:
-        await asyncio.sleep(isolation.MIN_ISOLATION_SECONDS + 4)
+        await asyncio.sleep(DEFAULT_TIMING.min_isolation_seconds + 4)
         resign.assert_not_called()
 
     leader, follower = await wait_until(lambda: api_cluster.leader), api_cluster.follower

@@ -6,41 +6,37 @@ import ssl
 
 from lomara.coordinator.replication import leader_probe, takeover
 from lomara.coordinator.replication.leader_probe import is_listening
-from lomara.coordinator.replication.takeover import (
-    INTERVAL_HISTORY_SECONDS,
-    MAX_TAKEOVER_SECONDS,
-    MIN_TAKEOVER_SECONDS,
-    TakeoverTimeout,
-)
+from lomara.coordinator.replication.takeover import INTERVAL_HISTORY_SECONDS, TakeoverTimeout
+from lomara.protocol.timing import DEFAULT_TIMING, TimingConfig
 from lomara.testing.api_cluster import wait_until
 
 
 def test_slowing_leader_is_awaited_longer_until_it_recovers():
-    timeout = TakeoverTimeout()
+    timeout = TakeoverTimeout(DEFAULT_TIMING)
 
     for seconds in (0.1, 0.4, 0.8, 1.6, 2.9):
-        assert seconds < timeout.get_seconds(0.0) <= MAX_TAKEOVER_SECONDS
+        assert seconds < timeout.get_seconds(0.0) <= DEFAULT_TIMING.max_takeover_seconds
         timeout.record_interval(seconds, 0.0)
 
-    assert timeout.get_seconds(INTERVAL_HISTORY_SECONDS) == MIN_TAKEOVER_SECONDS
+    assert timeout.get_seconds(INTERVAL_HISTORY_SECONDS) == DEFAULT_TIMING.min_takeover_seconds
 
 
 def test_outage_does_not_delay_the_next_failover():
-    timeout = TakeoverTimeout()
+    timeout = TakeoverTimeout(DEFAULT_TIMING)
 
     timeout.record_interval(2.0, 0.0)
 
-    assert timeout.get_seconds(0.0) == MIN_TAKEOVER_SECONDS
+    assert timeout.get_seconds(0.0) == DEFAULT_TIMING.min_takeover_seconds
 
 
 def test_leader_of_a_large_fleet_is_awaited_longer_unless_it_is_gone():
-    timeout = TakeoverTimeout()
+    timeout = TakeoverTimeout(DEFAULT_TIMING)
 
     timeout.box_count = 120_000
     timeout.record_interval(1.4, 0.0)
 
     assert timeout.get_seconds(INTERVAL_HISTORY_SECONDS) > 1.0
-    assert timeout.get_seconds(0.0, is_leader_gone=True) == MIN_TAKEOVER_SECONDS
+    assert timeout.get_seconds(0.0, is_leader_gone=True) == DEFAULT_TIMING.min_takeover_seconds
 
 
 async def test_process_that_answers_nothing_is_listening_until_it_exits():
@@ -65,7 +61,8 @@ async def test_relay_without_a_coordinator_is_not_listening():
 async def test_follower_awaits_a_listening_leader_and_replaces_one_that_is_gone(
     api_cluster, monkeypatch
 ):
-    for name in ("MAX_TAKEOVER_SECONDS", "MAX_FLEET_DELAY_SECONDS", "DELAY_SECONDS_PER_BOX"):
+    monkeypatch.setattr(TimingConfig, "max_takeover_seconds", 1000.0)
+    for name in ("MAX_FLEET_DELAY_SECONDS", "DELAY_SECONDS_PER_BOX"):
         monkeypatch.setattr(takeover, name, 1000.0)
     api_cluster.join_boxes({"box": "site"})
     await api_cluster.wait_for_replicas()

@@ -7,16 +7,13 @@ import aiohttp
 import pytest
 
 from lomara.aggregator.clock import ResponsiveClock
-from lomara.aggregator.discovery import (
-    NO_QUORUM_SECONDS,
-    PROBE_TIMEOUT_SECONDS,
-    create_link_settings,
-)
+from lomara.aggregator.discovery import PROBE_TIMEOUT_SECONDS, create_link_settings
 from lomara.aggregator.link import MAX_REPORTS_PER_FRAME, LeaderLink
 from lomara.config import load_node_config
 from lomara.coordinator.replication import driver
 from lomara.leadership.round_trips import RoundTripMonitor
 from lomara.protocol.link import BoxLeft, WorkerInfo
+from lomara.protocol.timing import DEFAULT_TIMING
 from lomara.testing.api_cluster import AGGREGATORS, COORDINATORS, wait_until
 
 pytestmark = pytest.mark.slow
@@ -96,14 +93,16 @@ async def test_worker_echoes_no_time_until_its_large_backlog_is_committed(worker
 
 async def test_worker_keeps_its_quorum_through_a_slow_failover(api_cluster, worker, monkeypatch):
     """Without a quorum it would close its boxes' connections."""
-    monkeypatch.setattr(driver.TakeoverTimeout, "get_seconds", lambda *_: NO_QUORUM_SECONDS + 1)
+    monkeypatch.setattr(
+        driver.TakeoverTimeout, "get_seconds", lambda *_: DEFAULT_TIMING.no_quorum_seconds + 1
+    )
     start_time = time.monotonic()
     api_cluster.logs[api_cluster.leader].is_paused = True
 
     await wait_until(lambda: len(worker.is_new_session_by_link) > 1 or not worker.link.has_quorum)
 
     assert worker.is_new_session_by_link == [True, False]
-    assert time.monotonic() - start_time > NO_QUORUM_SECONDS
+    assert time.monotonic() - start_time > DEFAULT_TIMING.no_quorum_seconds
 
 
 async def test_worker_that_reaches_no_quorum_gets_no_extension(api_cluster, worker):
@@ -113,7 +112,7 @@ async def test_worker_that_reaches_no_quorum_gets_no_extension(api_cluster, work
 
     await wait_until(lambda: not worker.link.has_quorum)
 
-    assert worker.clock.get_time() - start_time < NO_QUORUM_SECONDS + 0.5
+    assert worker.clock.get_time() - start_time < DEFAULT_TIMING.no_quorum_seconds + 0.5
 
 
 async def test_followers_of_a_working_leader_report_no_failover(api_cluster):

@@ -20,6 +20,7 @@ from lomara.core.state import FORMAT_VERSION
 from lomara.leadership.format_headers import add_header
 from lomara.protocol.spec_encoding import convert_to_table
 from lomara.protocol.tasks import TaskSpec
+from lomara.protocol.timing import TimingConfig
 
 
 @pytest.mark.parametrize("format_version", [1, 2, 3, FORMAT_VERSION])
@@ -37,7 +38,7 @@ async def test_follower_leaves_takeovers_and_snapshots_to_an_earlier_release(
     log = mock.AsyncMock()
     log.load.return_value, log.acquire.return_value = (None, 0), False
     log.read.side_effect = lambda index: LogTail(1, "other", 1, [batch][index:])
-    config = SimpleNamespace(name="own", cell=0)
+    config = SimpleNamespace(name="own", cell=0, timing=TimingConfig())
     config.cluster = SimpleNamespace(time_scale=1.0, cell_count=1, coordinators=[config])
 
     task = asyncio.create_task(driver.Driver(config, log).run())
@@ -54,7 +55,7 @@ def create_follower(peer_versions):
     log = mock.AsyncMock()
     log.load.return_value, log.acquire.return_value = (None, 0), False
     log.read.side_effect = lambda index: LogTail(1, "other", 1, [batch][index:])
-    config = SimpleNamespace(name="own", cell=0)
+    config = SimpleNamespace(name="own", cell=0, timing=TimingConfig())
     config.cluster = SimpleNamespace(time_scale=1.0, cell_count=1, coordinators=[config] * 3)
     follower = driver.Driver(config, log)
     versions = {f"node{index}": x for index, x in enumerate([FORMAT_VERSION, *peer_versions])}
@@ -76,7 +77,7 @@ def create_follower(peer_versions):
 async def test_upgraded_follower_leads_only_when_no_earlier_release_can(
     peer_versions, timeout, expects_takeover, monkeypatch, caplog
 ):
-    monkeypatch.setattr(driver, "QUORUM_RECOVERY_SECONDS", 0)
+    monkeypatch.setattr(TimingConfig, "quorum_recovery_seconds", 0)
     monkeypatch.setattr(upgrade, "UNANSWERED_PROBE_TIMEOUT_SECONDS", timeout)
     monkeypatch.setattr(driver.TakeoverTimeout, "get_seconds", lambda *_: 0.0)
     follower, log = create_follower(peer_versions)

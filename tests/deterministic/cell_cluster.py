@@ -16,7 +16,7 @@ from deterministic.invariants import validate_cells
 from lomara.coordinator.cells.link import serve_cell_link
 from lomara.core.commands import AddCell, AssignSite, ChangeTask, UpdateTask
 from lomara.protocol.errors import LomaraError
-from lomara.protocol.link import LINK_TIMEOUT_SECONDS
+from lomara.protocol.timing import DEFAULT_TIMING
 
 CELL_COUNT = 3
 SITES = ("east", "south", "west")  # They move. The gateways' site stays in cell 1.
@@ -113,7 +113,7 @@ class _AnswerAuditor:
 
 async def _serve_link(term, peer, socket):
     async def receive():
-        async with asyncio.timeout(LINK_TIMEOUT_SECONDS):
+        async with asyncio.timeout(DEFAULT_TIMING.link_timeout_seconds):
             data = await socket.receive()
         if data is None:
             raise ConnectionResetError

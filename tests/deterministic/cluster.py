@@ -30,6 +30,7 @@ from lomara.leadership.repair import estimate_redundancy
 from lomara.protocol.box import Capacity
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.tasks import ModelInfo, TaskSpec
+from lomara.protocol.timing import DEFAULT_TIMING
 from lomara.protocol.values import Blob, create_blob_id
 
 FAULT_SECONDS = 25
@@ -40,6 +41,7 @@ FAMILY = ("x", "y", "z")
 class Cluster:
     cell = 0
     cell_count = 1
+    timing = DEFAULT_TIMING
 
     def __init__(self, seed, has_room=False):
         self.generator = generator = random.Random(seed)
@@ -94,7 +96,7 @@ class Cluster:
         )
         log = Log(self.store, machine, self.generator)
         self.drivers[machine.name] = Driver(
-            SimpleNamespace(name=machine.name, cluster=cluster, cell=self.cell),
+            SimpleNamespace(name=machine.name, cluster=cluster, cell=self.cell, timing=self.timing),
             log,
             check_coordinator=partial(self._probe_machine, machine),
         )

@@ -12,7 +12,7 @@ from deterministic.cluster import run_seed
 from deterministic.digests import CLUSTER_CLASSES
 from lomara.coordinator.replication import term
 from lomara.leadership import controller
-from lomara.protocol.link import LINK_HEARTBEAT_SECONDS
+from lomara.protocol.timing import DEFAULT_TIMING
 
 SEED_COUNT = 300 if os.environ.get("CI") else 40
 FAST_SEED_COUNT = 8
@@ -55,5 +55,7 @@ def test_seed_replays_the_same_logs_with_another_hash_seed():
 def test_seed_with_the_batching_of_a_large_cluster(seed, monkeypatch):
     """Grants are then decided during an append, and frames carry the orders of several batches."""
     monkeypatch.setattr(controller, "MAX_DECISIONS_PER_PLAN", 1)
-    monkeypatch.setattr(term, "get_frame_interval", lambda *counts: LINK_HEARTBEAT_SECONDS)
+    monkeypatch.setattr(
+        term, "get_frame_interval", lambda *counts: DEFAULT_TIMING.heartbeat_seconds
+    )
     run_seed(seed)

@@ -113,7 +113,7 @@ class Worker:
 
     async def _receive_frames(self, socket):
         while True:
-            async with asyncio.timeout(link.LINK_TIMEOUT_SECONDS):
+            async with asyncio.timeout(self.cluster.timing.link_timeout_seconds):
                 data = await socket.receive()
             if data is None:
                 return

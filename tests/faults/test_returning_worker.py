@@ -9,9 +9,9 @@ from support.held_boxes import UPDATE, HeldHost, start_box, submit_task
 from support.scripted_worker import wait_until
 from support.waiting import run_ready_callbacks
 
-from lomara.leadership.sessions import SESSION_TIMEOUT_SECONDS
 from lomara.protocol.box import Receipt
 from lomara.protocol.tensors import serialize_tensors
+from lomara.protocol.timing import DEFAULT_TIMING
 from lomara.protocol.values import BYTES_PER_MEGABIT
 from lomara.simulation.faults.gateways import GatewayPlan
 
@@ -46,7 +46,9 @@ async def test_upload_continues_on_a_worker_that_is_cut_off(start_cluster):
         await wait_until(lambda: host.is_training)
         # The leader then moves the lease with less than UPLOAD_SECONDS left.
         timeout_seconds = host.grants[0].timeout_seconds
-        await asyncio.sleep(timeout_seconds - UPLOAD_SECONDS - SESSION_TIMEOUT_SECONDS + 1)
+        await asyncio.sleep(
+            timeout_seconds - UPLOAD_SECONDS - DEFAULT_TIMING.session_timeout_seconds + 1
+        )
 
         await injector.start_fault("partition", ["node3"])
         await wait_until(lambda: host.outcomes)

@@ -6,13 +6,10 @@ from support.failover import Failover
 
 from lomara.core.commands import SetCopyCount
 from lomara.leadership.aggregation import ORDER_TIMEOUT_SECONDS
-from lomara.leadership.sessions import (
-    DELAY_HISTORY_SECONDS,
-    SESSION_TIMEOUT_SECONDS,
-    UNRESPONSIVE_SECONDS,
-)
+from lomara.leadership.sessions import DELAY_HISTORY_SECONDS
 from lomara.protocol import link
 from lomara.protocol.health import WorkerHealth
+from lomara.protocol.timing import DEFAULT_TIMING
 from lomara.protocol.values import Blob
 
 
@@ -43,7 +40,7 @@ def test_dead_worker_delays_the_round_only_until_it_is_unresponsive(leader):
     leader.connect(leader.preferred)
     leader.connect(leader.second)
 
-    assert leader.collect_reducers(UNRESPONSIVE_SECONDS + 0.5) == [leader.preferred]
+    assert leader.collect_reducers(DEFAULT_TIMING.unresponsive_seconds + 0.5) == [leader.preferred]
 
 
 def test_round_moves_when_its_inherited_reducer_fails(leader):
@@ -59,7 +56,7 @@ def test_round_moves_when_its_inherited_reducer_fails(leader):
 def test_new_leader_waits_for_the_first_link_of_a_reducer_while_other_links_arrive(leader):
     for node in (leader.preferred, leader.third):
         leader.connect(node)
-        assert leader.collect_reducers(UNRESPONSIVE_SECONDS - 0.25) == []
+        assert leader.collect_reducers(DEFAULT_TIMING.unresponsive_seconds - 0.25) == []
 
     leader.connect(leader.second, (leader.round_id,))
 
@@ -80,7 +77,9 @@ def test_silent_reducer_keeps_its_round_only_if_it_is_known_to_be_slow(
         assert leader.collect_reducers_during_silence([leader.preferred], 1.25) == []
     leader.collect_reducers(DELAY_HISTORY_SECONDS + 1 if delay_kind == "old silence" else 1)
 
-    reducers = leader.collect_reducers_during_silence([leader.preferred], UNRESPONSIVE_SECONDS + 2)
+    reducers = leader.collect_reducers_during_silence(
+        [leader.preferred], DEFAULT_TIMING.unresponsive_seconds + 2
+    )
 
     assert len(reducers) == expected_count
 
@@ -90,7 +89,7 @@ def test_slow_reducer_loses_its_round_when_it_dies(leader):
     leader.start_aggregation()
     del leader.sessions[leader.preferred]
 
-    assert len(leader.collect_reducers(SESSION_TIMEOUT_SECONDS + 1)) == 1
+    assert len(leader.collect_reducers(DEFAULT_TIMING.session_timeout_seconds + 1)) == 1
 
 
 def test_workers_wait_longer_for_each_other_while_one_is_slow(leader):
@@ -101,7 +100,9 @@ def test_workers_wait_longer_for_each_other_while_one_is_slow(leader):
     leader.credits = None
     later_directories = leader.collect_orders(link.Directory, DELAY_HISTORY_SECONDS + 1)
 
-    assert [item.peer_timeout_seconds for item in slow_directories] == [SESSION_TIMEOUT_SECONDS] * 3
+    assert [item.peer_timeout_seconds for item in slow_directories] == [
+        DEFAULT_TIMING.session_timeout_seconds
+    ] * 3
     assert {item.peer_timeout_seconds for item in later_directories} == {
         link.MIN_PEER_TIMEOUT_SECONDS
     }

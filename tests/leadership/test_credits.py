@@ -7,9 +7,9 @@ from msgspec.structs import replace
 from support.leader import Leader
 
 from lomara.core.commands import SubmitTask
-from lomara.leadership.sessions import SESSION_TIMEOUT_SECONDS
 from lomara.protocol import link
 from lomara.protocol.tasks import ModelInfo
+from lomara.protocol.timing import DEFAULT_TIMING
 from lomara.protocol.values import Blob
 from lomara.simulation.virtual.servers import ServerCapacity
 from lomara.simulation.virtual.simulator import Simulator
@@ -153,7 +153,9 @@ def test_leases_of_a_failed_worker_move_with_their_spool_and_credits():
     (successor,) = {"a/0", "b/0"} - {failed_worker}
 
     del leader.sessions[failed_worker[0]]
-    (repeated,) = leader.collect_orders(link.GrantLeases, SESSION_TIMEOUT_SECONDS + 1)
+    (repeated,) = leader.collect_orders(
+        link.GrantLeases, DEFAULT_TIMING.session_timeout_seconds + 1
+    )
 
     assert repeated.leases == [replace(item, upload_worker=successor) for item in grant.leases]
     state, accounts = leader.controller.state, leader.controller.credits.accounts

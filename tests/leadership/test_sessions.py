@@ -5,9 +5,9 @@ import itertools
 from support.leader import Leader
 
 from lomara.leadership import sessions
-from lomara.leadership.sessions import SESSION_TIMEOUT_SECONDS
 from lomara.protocol import link
 from lomara.protocol.box import Capacity, Hello
+from lomara.protocol.timing import DEFAULT_TIMING
 
 
 def test_new_leader_waits_for_a_first_link_while_those_of_other_workers_arrive():
@@ -16,9 +16,9 @@ def test_new_leader_waits_for_a_first_link_while_those_of_other_workers_arrive()
     workers = leader.controller.state.workers
 
     for node in "ab":
-        leader.collect_orders(link.Directory, SESSION_TIMEOUT_SECONDS - 1)
+        leader.collect_orders(link.Directory, DEFAULT_TIMING.session_timeout_seconds - 1)
         leader.connect(node)
-    leader.collect_orders(link.Directory, SESSION_TIMEOUT_SECONDS - 1)
+    leader.collect_orders(link.Directory, DEFAULT_TIMING.session_timeout_seconds - 1)
     assert "c/0" in workers
 
     leader.collect_orders(link.Directory, 2)

@@ -14,21 +14,16 @@ import aiohttp
 from lomara.aggregator.clock import ResponsiveClock
 from lomara.config import COORDINATOR_PORT, NodeConfig
 from lomara.protocol.clock import ClusterClock
-from lomara.protocol.link import FAILOVER_HEADER, LINK_HEARTBEAT_SECONDS, LINK_TIMEOUT_SECONDS
+from lomara.protocol.link import FAILOVER_HEADER
 from lomara.protocol.link_version import LINK_VERSION_HEADER
+from lomara.protocol.timing import DEFAULT_TIMING, TimingConfig
 from lomara.runtime.backoff import Backoff
 from lomara.runtime.concurrency import BackgroundTasks
 from lomara.transport.proxies import parse_proxy
 
 logger = logging.getLogger(__name__)
 
-# Real seconds of silence. After the first the dialer looks for another leader, while keeping its
-# link; after the second it considers itself cut off.
-SUSPICION_SECONDS = 0.25
-NO_QUORUM_SECONDS = 4.0
-# A coordinator's report of a failover restarts NO_QUORUM_SECONDS, up to this much silence: every
-# worker is then without a leader, so its boxes would gain nothing by moving.
-MAX_FAILOVER_SECONDS = 20.0
+# Real seconds.
 PROBE_INTERVAL_SECONDS = 0.05
 SLOW_PROBE_INTERVAL_SECONDS = 0.2
 PROBE_TIMEOUT_SECONDS = 1.0
@@ -45,6 +40,7 @@ class LinkSettings(NamedTuple):
     ssl_context: ssl.SSLContext
     list_coordinators: Callable[[], Sequence[str]]  # host:port
     proxy: str | None = None
+    timing: TimingConfig = DEFAULT_TIMING
 
 
 def create_link_settings(config: NodeConfig) -> LinkSettings:
@@ -53,7 +49,11 @@ def create_link_settings(config: NodeConfig) -> LinkSettings:
 
     context = config.credentials.create_client_context()
     return LinkSettings(
-        config.name, ClusterClock(config.cluster.time_scale), context, list_coordinators
+        config.name,
+        ClusterClock(config.cluster.time_scale),
+        context,
+        list_coordinators,
+        timing=config.timing,
     )
 
 
@@ -66,6 +66,7 @@ class LinkDialer(ABC):
 
     def __init__(self, settings: LinkSettings, clock: ResponsiveClock, path: str) -> None:
         self._settings = settings
+        self._timing = settings.timing
         self._clock = clock
         self._path = path
         proxy = parse_proxy(settings.proxy, "proxy") if settings.proxy else None
@@ -78,7 +79,7 @@ class LinkDialer(ABC):
         self._refusal: str | None = None  # The last one that was logged since a link opened.
         self._refusal_delay = Backoff(SLOW_PROBE_INTERVAL_SECONDS, MAX_REFUSAL_DELAY_SECONDS)
         self._next_probe_time = 0.0  # Monotonic.
-        self._frame_clock_time = self._quorum_clock_time = -NO_QUORUM_SECONDS
+        self._frame_clock_time = self._quorum_clock_time = -self._timing.no_quorum_seconds
         self._frame_interval = 0.0  # Real seconds between the leader's frames, while it paces them.
         self.is_suspended = False
 
@@ -94,7 +95,7 @@ class LinkDialer(ABC):
 
     @property
     def has_quorum(self) -> bool:
-        return self._clock.get_time() - self._quorum_clock_time < NO_QUORUM_SECONDS
+        return self._clock.get_time() - self._quorum_clock_time < self._timing.no_quorum_seconds
 
     @property
     def is_open(self) -> bool:
@@ -102,7 +103,7 @@ class LinkDialer(ABC):
 
     def suspend(self) -> None:
         """Behave as if cut off from the coordinators, until is_suspended is cleared."""
-        self.is_suspended, self._quorum_clock_time = True, -NO_QUORUM_SECONDS
+        self.is_suspended, self._quorum_clock_time = True, -self._timing.no_quorum_seconds
         for task in filter(None, (self._link_task, *self._probes.values())):
             task.cancel()
 
@@ -132,15 +133,16 @@ class LinkDialer(ABC):
         """Return how much longer the link may be silent before other coordinators are probed."""
         if self._link_task is None or self._link_task.done():
             return 0.0
-        return SUSPICION_SECONDS * self._get_probe_factor() - self._get_silent_seconds()
+        suspicion_seconds = self._timing.suspicion_seconds * self._get_probe_factor()
+        return suspicion_seconds - self._get_silent_seconds()
 
     def _get_probe_factor(self) -> float:
         """Return 1 to 3. Paced frames are further apart, and many probes slow a coordinator."""
-        return 1 + self._frame_interval / LINK_HEARTBEAT_SECONDS
+        return 1 + self._frame_interval / self._timing.heartbeat_seconds
 
     def _record_failover(self) -> None:
         """Only a leader's frame restores a quorum that is lost."""
-        if self.has_quorum and self._get_silent_seconds() < MAX_FAILOVER_SECONDS:
+        if self.has_quorum and self._get_silent_seconds() < self._timing.max_failover_seconds:
             self._quorum_clock_time = self._clock.get_time()
 
     def _start_probes(self, http: aiohttp.ClientSession) -> None:
@@ -155,7 +157,7 @@ class LinkDialer(ABC):
             probe = self._probes.get(address)
             is_current = is_linked and address == self._leader_address
             if (probe is None or probe.done()) and not (
-                is_current and silent_seconds < LINK_TIMEOUT_SECONDS
+                is_current and silent_seconds < self._timing.link_timeout_seconds
             ):
                 self._probes[address] = self._tasks.start(self._run_link(http, address))
 

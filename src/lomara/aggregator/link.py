@@ -11,16 +11,9 @@ import aiohttp
 import msgspec
 
 from lomara.aggregator.clock import ResponsiveClock
-from lomara.aggregator.discovery import (
-    LINK_ERRORS,
-    SUSPICION_SECONDS,
-    LinkDialer,
-    LinkSettings,
-    receive_frame,
-)
+from lomara.aggregator.discovery import LINK_ERRORS, LinkDialer, LinkSettings, receive_frame
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.link import (
-    LINK_HEARTBEAT_SECONDS,
     LINK_PATH,
     Credits,
     LinkHello,
@@ -111,7 +104,9 @@ class LeaderLink(LinkDialer):
 
     def get_cluster_time(self) -> float:
         """Cluster time stops without a leader, so the estimate runs on only briefly."""
-        elapsed_seconds = min(time.monotonic() - self._frame_real_time, SUSPICION_SECONDS)
+        elapsed_seconds = min(
+            time.monotonic() - self._frame_real_time, self._timing.suspicion_seconds
+        )
         clock = self._settings.cluster_clock
         return self._frame_cluster_time + clock.to_cluster_seconds(elapsed_seconds)
 
@@ -180,11 +175,11 @@ class LeaderLink(LinkDialer):
                 self._has_output.clear()
                 if not self.has_quorum:
                     # If only inbound traffic is lost, frames would keep this worker's session open.
-                    await asyncio.sleep(LINK_HEARTBEAT_SECONDS)
+                    await asyncio.sleep(self._timing.heartbeat_seconds)
                     continue
                 if len(self._uncommitted) >= MAX_UNCOMMITTED_FRAME_COUNT:
                     await socket.send_bytes(self._encode_frame([]))
-                    await asyncio.sleep(LINK_HEARTBEAT_SECONDS)
+                    await asyncio.sleep(self._timing.heartbeat_seconds)
                     continue
                 self._is_collecting = bool(self._queued)
                 await socket.send_bytes(self._create_frame())
@@ -199,7 +194,7 @@ class LeaderLink(LinkDialer):
             await self._wait_for_wakeup(MIN_FRAME_INTERVAL_SECONDS - interval)
             self._is_collecting = False
         if not self._queued:
-            await self._wait_for_wakeup(LINK_HEARTBEAT_SECONDS - interval)
+            await self._wait_for_wakeup(self._timing.heartbeat_seconds - interval)
 
     async def _wait_for_wakeup(self, timeout_seconds: float) -> None:
         if timeout_seconds <= 0:

@@ -80,6 +80,7 @@ from lomara.protocol.link import (
     SumsCompacted,
     WorkerInfo,
 )
+from lomara.protocol.timing import DEFAULT_TIMING, TimingConfig
 from lomara.scheduling.scan_timer import ScanTimer, compute_scan_interval
 from lomara.scheduling.scheduler import Scheduler
 
@@ -126,8 +127,14 @@ class Controller:
     ahead of the log, and it must be discarded.
     """
 
-    def __init__(self, state: ClusterState, saved_scheduler: bytes | None = None) -> None:
+    def __init__(
+        self,
+        state: ClusterState,
+        saved_scheduler: bytes | None = None,
+        timing: TimingConfig = DEFAULT_TIMING,
+    ) -> None:
         self.state = state
+        self.timing = timing
         self.scheduler_guard = SchedulerGuard(state, saved_scheduler)
         self.credits = CreditLedger(state)
         self._deadlines = DeadlineTracker(state)
@@ -147,7 +154,7 @@ class Controller:
         self._pools = WorkerPools(state, self.credits)
         self._allocator = CreditAllocator(state, self.credits, self.measure_share)
         self._relocator = LeaseRelocator(state, self.credits, self._choose_successor)
-        self.sessions = SessionMonitor(state)
+        self.sessions = SessionMonitor(state, timing)
         self.health = HealthMonitor(state)
         self._dispatcher = AggregationDispatcher(
             state, self._context.orders, self.credits, self._is_round_complete
@@ -163,9 +170,9 @@ class Controller:
         self.is_displacing = False  # Most of those leases replaced others, and filled no idle slot.
 
     @classmethod
-    def load(cls, snapshot: bytes) -> "Controller":
+    def load(cls, snapshot: bytes, timing: TimingConfig = DEFAULT_TIMING) -> "Controller":
         state, saved_scheduler = decode_snapshot(snapshot)
-        return cls(state, saved_scheduler or None)
+        return cls(state, saved_scheduler or None, timing)
 
     def save(self) -> bytes:
         saved_scheduler = b""

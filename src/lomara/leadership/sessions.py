@@ -6,16 +6,11 @@ from msgspec.structs import replace
 
 from lomara.core.state import ClusterState, Worker
 from lomara.protocol.link import MIN_PEER_TIMEOUT_SECONDS, Directory
+from lomara.protocol.timing import TimingConfig
 
-# Real seconds of silence. New leases and aggregations leave a worker early. Ending a session
-# makes all of its boxes reconnect, so it happens late.
-UNRESPONSIVE_SECONDS = 1.5
-SESSION_TIMEOUT_SECONDS = 5.0
 # A worker may be silent for this many times its longest recent delay, if that is longer.
 DELAY_FACTOR = 3.0
 DELAY_HISTORY_SECONDS = 30.0
-# A longer step of the leader's own clock is a stall of the leader, not silence of a worker.
-STALL_SECONDS = 0.5
 # Ending a session stops each of its boxes' leases, which takes about 0.1 s for this many boxes.
 MAX_EXPIRED_BOX_COUNT = 1000
 
@@ -23,10 +18,11 @@ MAX_EXPIRED_BOX_COUNT = 1000
 class SessionMonitor:
     """Timeouts follow what is measured, so that a slow worker is not taken for a failed one."""
 
-    def __init__(self, state: ClusterState) -> None:
+    def __init__(self, state: ClusterState, timing: TimingConfig) -> None:
         self._state = state
+        self._timing = timing
         self._last_frame_times: dict[str, float] = {}
-        # (real seconds, expiry time) of the timeouts that exceed UNRESPONSIVE_SECONDS.
+        # (real seconds, expiry time) of the timeouts that exceed unresponsive_seconds.
         self._extended_timeouts: dict[str, tuple[float, float]] = {}
         self.linked_workers: set[str] = set()  # Those that this leader has heard.
         # Workers with a frame that waits for the leader. Their silence is the leader's backlog.
@@ -38,8 +34,9 @@ class SessionMonitor:
         if worker_name in self.linked_workers:
             silent_seconds = self._get_silent_seconds(worker_name)
             # A worker that outlasted its session was stopped, and says nothing about its speed.
-            delay = max(queue_seconds, silent_seconds * (silent_seconds <= SESSION_TIMEOUT_SECONDS))
-            timeout_seconds = min(DELAY_FACTOR * delay, SESSION_TIMEOUT_SECONDS)
+            max_seconds = self._timing.session_timeout_seconds
+            delay = max(queue_seconds, silent_seconds * (silent_seconds <= max_seconds))
+            timeout_seconds = min(DELAY_FACTOR * delay, max_seconds)
             if timeout_seconds >= self._get_timeout_seconds(worker_name):
                 expiry_time = state.get_time_after(DELAY_HISTORY_SECONDS)
                 self._extended_timeouts[worker_name] = (timeout_seconds, expiry_time)
@@ -51,7 +48,7 @@ class SessionMonitor:
         self._last_frame_times[worker_name] = state.time
 
     def discount_stall(self, step_seconds: float) -> None:
-        if step_seconds > self._state.clock.to_cluster_seconds(STALL_SECONDS):
+        if step_seconds > self._state.clock.to_cluster_seconds(self._timing.leader_stall_seconds):
             for worker_name in self._last_frame_times:
                 self._last_frame_times[worker_name] += step_seconds
 
@@ -65,7 +62,7 @@ class SessionMonitor:
 
     def _get_timeout_seconds(self, worker_name: str) -> float:
         seconds, expiry_time = self._extended_timeouts.get(worker_name, (0.0, -math.inf))
-        return seconds if self._state.time < expiry_time else UNRESPONSIVE_SECONDS
+        return seconds if self._state.time < expiry_time else self._timing.unresponsive_seconds
 
     def get_peer_timeout_seconds(self) -> int:
         """Return the real seconds for which workers wait for each other."""
@@ -81,16 +78,17 @@ class SessionMonitor:
                 break
             if name in responsive_workers:
                 continue
-            if self._get_silent_seconds(name) > SESSION_TIMEOUT_SECONDS:
+            if self._get_silent_seconds(name) > self._timing.session_timeout_seconds:
                 names.append(name)
                 box_count += len(worker.boxes)
         return names
 
     def get_responsive_workers(self) -> dict[str, Worker]:
+        min_seconds = self._timing.unresponsive_seconds
         return {
             name: worker
             for name, worker in self._state.workers.items()
-            if (seconds := self._get_silent_seconds(name)) <= UNRESPONSIVE_SECONDS
+            if (seconds := self._get_silent_seconds(name)) <= min_seconds
             or seconds <= self._get_timeout_seconds(name)
         }
 

@@ -47,10 +47,6 @@ from lomara.protocol.work import WorkBounds
 LINK_PATH = "/v1/internal/link"
 # In the refusal of a coordinator that has a quorum, while that quorum replaces its leader.
 FAILOVER_HEADER = "Lomara-Failover"
-# Real seconds. Each side sends a frame at least every LINK_HEARTBEAT_SECONDS, and a worker
-# opens a new link to the same leader after LINK_TIMEOUT_SECONDS of silence.
-LINK_HEARTBEAT_SECONDS = 0.1
-LINK_TIMEOUT_SECONDS = 3.0
 # The part of a lease's duration for which a worker holds its update, so that others share its sum.
 HOLD_FRACTION = 0.2
 # Real seconds without progress after which a worker gives up on another, unless some are slow.

@@ -47,8 +47,6 @@ from lomara.protocol.routes import CREATE_SNAPSHOT
 
 FORWARDING_PATH = "/v1/internal/operations"
 # Real seconds.
-LEADER_TIMEOUT_SECONDS = 8.0  # For all attempts of one request.
-SILENCE_TIMEOUT_SECONDS = 3.0  # For one forwarded attempt, while the leader stays the same.
 POLL_INTERVAL_SECONDS = 0.05
 CLOCK_ROUND_TRIP_SECONDS = 0.005
 _READ_CLOCK_OPERATION = "read_clock"
@@ -136,8 +134,9 @@ class LeaderForwarder:
         `arrival_time` is the monotonic time at which the request reached this coordinator. It is
         the start of an action whose caller has stated none.
         """
+        timeout_seconds = self._node.timing.forwarding_timeout_seconds
         try:
-            async with asyncio.timeout(LEADER_TIMEOUT_SECONDS):
+            async with asyncio.timeout(timeout_seconds):
                 is_action = envelope.operation in self._actions
                 if arrival_time and is_action and envelope.start_time is None:
                     start_time = await self.convert_arrival_time(arrival_time)
@@ -151,7 +150,7 @@ class LeaderForwarder:
             raise LomaraError(
                 "unavailable",
                 f"the leader did not answer coordinator {self._node.name} within "
-                f"{LEADER_TIMEOUT_SECONDS:g} s; an action may still take effect",
+                f"{timeout_seconds:g} s; an action may still take effect",
             ) from None
 
     def list_active_cells(self) -> list[int]:
@@ -202,13 +201,13 @@ class LeaderForwarder:
         name: str,
         path: str,
         body: bytes,
-        read_timeout: float = SILENCE_TIMEOUT_SECONDS,
+        read_timeout: float | None = None,
         *,
         cell: int | None = None,
     ) -> bytes:
         """Make one attempt. Raise aiohttp.ClientError or OSError if no answer arrives.
 
-        `cell` is by default this coordinator's.
+        `cell` is by default this coordinator's, and read_timeout is forwarding_attempt_seconds.
         """
         node = self._node if cell is None else self._get_cell_config(cell)
         try:
@@ -216,7 +215,8 @@ class LeaderForwarder:
         except LomaraError as error:
             raise ConnectionError(error.message) from error  # The membership is being refreshed.
         url = f"https://{address}{path}"
-        timeout = aiohttp.ClientTimeout(connect=SILENCE_TIMEOUT_SECONDS, sock_read=read_timeout)
+        seconds = self._node.timing.forwarding_attempt_seconds
+        timeout = aiohttp.ClientTimeout(connect=seconds, sock_read=read_timeout or seconds)
         async with self._session.post(url, data=body, timeout=timeout) as response:
             content = await response.read()
         if response.ok:

@@ -11,7 +11,6 @@ from lomara.consensus.cuts import read_heads
 from lomara.consensus.endpoints import create_etcd_client
 from lomara.consensus.keys import Head
 from lomara.coordinator.replication.driver import Driver
-from lomara.coordinator.replication.isolation import MAX_ISOLATION_SECONDS, MIN_ISOLATION_SECONDS
 from lomara.coordinator.replication.takeover import list_preferred_leaders
 from lomara.protocol.cells import ROOT_CELL
 from lomara.protocol.errors import LomaraError
@@ -60,7 +59,8 @@ async def hand_over_to_preferred_leader(
 
 async def resign_when_cut_from_root(driver: Driver, config: NodeConfig) -> None:
     """A cell's leader may reach the etcd quorum, but not the root's leader, which appends."""
-    timeout, isolated_seconds = Backoff(MIN_ISOLATION_SECONDS, MAX_ISOLATION_SECONDS), 0.0
+    timeout = Backoff(config.timing.min_isolation_seconds, config.timing.max_isolation_seconds)
+    isolated_seconds = 0.0
     previous_head = Head()
     async with create_etcd_client(config) as client:
         while True:

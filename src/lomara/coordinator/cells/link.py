@@ -30,7 +30,6 @@ from lomara.coordinator.replication.term import Term
 from lomara.leadership.controller import Controller
 from lomara.protocol.cells import ROOT_CELL
 from lomara.protocol.errors import LomaraError
-from lomara.protocol.link import LINK_TIMEOUT_SECONDS
 from lomara.protocol.link_version import encode_hello
 from lomara.security.identity import get_peer_identity
 
@@ -98,7 +97,7 @@ async def handle_cell_link(
 
     async def serve_cell(socket: web.WebSocketResponse, hello: CellHello) -> None:
         async def receive() -> bytes:
-            message = await socket.receive(LINK_TIMEOUT_SECONDS)
+            message = await socket.receive(config.timing.link_timeout_seconds)
             if message.type != aiohttp.WSMsgType.BINARY:
                 raise ConnectionResetError(f"cell {hello.cell} closed its link")
             check_coordinator(config.cluster, identity)
@@ -132,7 +131,7 @@ class _RootDialer(LinkDialer):
 
         async def receive() -> bytes:
             if not first_frames:
-                async with asyncio.timeout(LINK_TIMEOUT_SECONDS):
+                async with asyncio.timeout(self._timing.link_timeout_seconds):
                     first_frames.append(await receive_frame(socket))
             self._record_frame()
             return first_frames.pop()

@@ -18,6 +18,7 @@ from lomara.protocol.gateways import (
     get_gateway_node_name,
     split_gateway_address,
 )
+from lomara.protocol.timing import TimingConfig
 from lomara.protocol.versions import filter_version
 from lomara.security.identity import Identity
 
@@ -87,8 +88,14 @@ class GatewayRights:
 
 
 class GatewayLink(WorkerLink):
-    def __init__(self, socket: web.WebSocketResponse, session: str, rights: GatewayRights) -> None:
-        super().__init__(socket, session)
+    def __init__(
+        self,
+        socket: web.WebSocketResponse,
+        session: str,
+        timing: TimingConfig,
+        rights: GatewayRights,
+    ) -> None:
+        super().__init__(socket, session, timing)
         self._rights = rights
 
     def add_orders(self, orders: list[link.Order]) -> None:

@@ -97,7 +97,8 @@ async def serve_link(
     if (current := term.links.get(hello.info.name)) and current.session != hello.session:
         term.submit(partial(_refuse_duplicate, worker_name=hello.info.name), wake=False)
     name, session = hello.info.name, term.submit(partial(Controller.connect, hello=hello))
-    link = GatewayLink(socket, session, rights) if rights else WorkerLink(socket, session)
+    arguments = socket, session, term.timing
+    link = GatewayLink(*arguments, rights) if rights else WorkerLink(*arguments)
     if replaced := term.links.get(name):
         replaced.close()
     term.links[name] = link

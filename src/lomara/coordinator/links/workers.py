@@ -7,15 +7,17 @@ import msgspec
 from aiohttp import web
 
 from lomara.coordinator.links.sender import FrameSender
-from lomara.protocol.link import LINK_HEARTBEAT_SECONDS, Hint, Order, OrderFrame
+from lomara.protocol.link import Hint, Order, OrderFrame
+from lomara.protocol.timing import TimingConfig
 
 _encoder = msgspec.msgpack.Encoder()
 
 
 class WorkerLink(FrameSender):
-    def __init__(self, socket: web.WebSocketResponse, session: str) -> None:
+    def __init__(self, socket: web.WebSocketResponse, session: str, timing: TimingConfig) -> None:
         super().__init__(socket)
         self.session = session
+        self._timing = timing
         self._orders: list[Order] = []  # Committed, and not yet in a frame.
         self._last_send_time = -math.inf
 
@@ -30,7 +32,9 @@ class WorkerLink(FrameSender):
         """Call after every commit. Orders within `interval` of a frame wait for a later call."""
         self.add_orders(orders)
         now = asyncio.get_running_loop().time()
-        min_seconds = interval if self._orders else max(interval, LINK_HEARTBEAT_SECONDS / 2)
+        min_seconds = (
+            interval if self._orders else max(interval, self._timing.heartbeat_seconds / 2)
+        )
         if now - self._last_send_time >= min_seconds:
             self._last_send_time = now
             frame = OrderFrame(

@@ -17,11 +17,7 @@ from lomara.coordinator.replication.leader_probe import (
     is_coordinator_listening,
 )
 from lomara.coordinator.replication.snapshots import SnapshotWriter
-from lomara.coordinator.replication.takeover import (
-    MAX_TAKEOVER_SECONDS,
-    TakeoverTimeout,
-    get_successor_delay,
-)
+from lomara.coordinator.replication.takeover import TakeoverTimeout, get_successor_delay
 from lomara.coordinator.replication.term import Term
 from lomara.coordinator.replication.upgrade import Upgrade
 from lomara.core.commands import Command, RecordResignation
@@ -34,17 +30,14 @@ from lomara.protocol.errors import LomaraError
 POLL_INTERVAL_SECONDS = 0.08
 # After a read that showed progress. Each read costs the cluster about 7 ms of CPU.
 PROGRESS_POLL_INTERVAL_SECONDS = 0.2
-# After an etcd election, a healthy leader needs this long to append again.
-QUORUM_RECOVERY_SECONDS = 0.2
-# A failover is in progress when a quorum answers but the log has stood still for this long, and
-# for this many takeover timeouts afterwards, in which the workers link to the new leader.
-STALLED_LOG_SECONDS = 0.4
+# A failover is in progress when a quorum answers but the log has stood still for
+# stalled_log_seconds, and for this many takeover timeouts afterwards, in which the workers link to
+# the new leader.
 FAILOVER_TIMEOUT_COUNT = 2
 # With less of the timeout left, a probe of a silent leader could only delay the takeover.
 MIN_PROBE_GAIN_SECONDS = 0.3
-# A coordinator that has resigned lets the others take over first, whatever their timeouts.
-RESIGNED_TAKEOVER_DELAY_SECONDS = MAX_TAKEOVER_SECONDS + 1
-# Its delay if the leader has failed instead of resigning. It may be the only possible successor.
+# The delay of a coordinator that has resigned, if the leader has failed instead of resigning.
+# It may be the only possible successor.
 RESIGNED_FAILOVER_DELAY_SECONDS = 2 * PROGRESS_POLL_INTERVAL_SECONDS
 # A coordinator of a draining node lets the others take over first.
 DRAINING_TAKEOVER_DELAY_SECONDS = 3 * PROGRESS_POLL_INTERVAL_SECONDS
@@ -69,7 +62,7 @@ class Driver:
         self._config = config
         self._log = log
         self._snapshots = SnapshotWriter(config, log)
-        self._takeover = TakeoverTimeout()
+        self._takeover = TakeoverTimeout(config.timing)
         self._probe = LeaderProbe(check_coordinator or partial(is_coordinator_listening, config))
         self._index = 0  # Of the last applied batch.
         # Since the head was last reached: where the log had a gap, and whether it was corrupt.
@@ -90,7 +83,8 @@ class Driver:
     def _create_controller(self) -> Controller:
         """Every replica starts from the same state. The first leader logs the copy count."""
         time_scale = self._config.cluster.time_scale
-        return Controller(ClusterState(copy_count=1, time_scale=time_scale, cell=self._config.cell))
+        state = ClusterState(copy_count=1, time_scale=time_scale, cell=self._config.cell)
+        return Controller(state, timing=self._config.timing)
 
     @property
     def is_leader(self) -> bool:
@@ -200,7 +194,7 @@ class Driver:
                         if is_earlier_format(snapshot):
                             self.upgrade.load_snapshot(snapshot)
                         else:
-                            self.controller = Controller.load(snapshot)
+                            self.controller = Controller.load(snapshot, self._config.timing)
                     except LaterFormatError:
                         raise
                     except LomaraError as error:
@@ -212,7 +206,7 @@ class Driver:
 
         Return that epoch, and the monotonic time at which the last batch was seen.
         """
-        get_time = asyncio.get_running_loop().time
+        get_time, timing = asyncio.get_running_loop().time, self._config.timing
         position = (-1, -1)
         progress_time = quorum_time = get_time()
         while True:
@@ -232,14 +226,14 @@ class Driver:
                 self._gap_index, self._has_read_corrupt_log = None, False
                 self.is_current_follower = 0 < tail.epoch == self.controller.state.epoch
                 timeout = self._takeover.get_seconds(time.monotonic())
-                if read_time > progress_time + STALLED_LOG_SECONDS:
+                if read_time > progress_time + timing.stalled_log_seconds:
                     self._failover_end_time = read_time + FAILOVER_TIMEOUT_COUNT * timeout
                     if has_leader and progress_time + timeout > get_time() + MIN_PROBE_GAIN_SECONDS:
                         await self._probe.probe_leader(tail.leader)
                 timeout = self._takeover.get_seconds(time.monotonic(), self._probe.is_leader_gone)
                 has_resigned = tail.epoch == self._logged_resignation_epoch
                 silence_end_time = progress_time + (0.0 if has_resigned else timeout)
-                takeover_time = max(silence_end_time, quorum_time + QUORUM_RECOVERY_SECONDS)
+                takeover_time = max(silence_end_time, quorum_time + timing.quorum_recovery_seconds)
                 takeover_time += self._get_resignation_delay_seconds(tail.epoch)
                 takeover_time += self._get_successor_delay_seconds(tail.leader)
                 if self._config.name in self.controller.state.draining_nodes:
@@ -279,12 +273,12 @@ class Driver:
 
     def _get_resignation_delay_seconds(self, epoch: int) -> float:
         """Order the successors of `epoch`, so that repeated resignations try every coordinator."""
-        election_count = epoch - self._resignation_epoch
+        election_count, timing = epoch - self._resignation_epoch, self._config.timing
         if election_count == 0:  # Every live follower may have a delay too.
-            return 2 * RESIGNED_TAKEOVER_DELAY_SECONDS
+            return 2 * timing.resigned_takeover_delay_seconds
         if 0 < election_count < len(self._config.cluster.coordinators) - 1:
             if epoch == self._logged_resignation_epoch:
-                return RESIGNED_TAKEOVER_DELAY_SECONDS
+                return timing.resigned_takeover_delay_seconds
             return RESIGNED_FAILOVER_DELAY_SECONDS
         return 0.0
 

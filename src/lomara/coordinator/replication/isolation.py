@@ -12,9 +12,6 @@ from lomara.runtime.backoff import Backoff
 
 # Real seconds.
 CHECK_INTERVAL_SECONDS = 1.0
-# It doubles with each resignation, in case no coordinator does better.
-MIN_ISOLATION_SECONDS = 5.0
-MAX_ISOLATION_SECONDS = 80.0
 # For a site's gateways. An election interrupts every site, so one site cannot cause them often.
 MIN_SITE_ISOLATION_SECONDS = 15.0
 MAX_SITE_ISOLATION_SECONDS = 3600.0
@@ -27,7 +24,9 @@ async def resign_when_isolated(
 
     Aggregators that are down ask nobody, so they cause no election.
     """
-    timeout, isolated_seconds = Backoff(MIN_ISOLATION_SECONDS, MAX_ISOLATION_SECONDS), 0.0
+    timing = driver.controller.timing
+    timeout = Backoff(timing.min_isolation_seconds, timing.max_isolation_seconds)
+    isolated_seconds = 0.0
     while True:
         await asyncio.sleep(CHECK_INTERVAL_SECONDS)
         previous_seconds, isolated_seconds = isolated_seconds, 0.0

@@ -3,11 +3,9 @@
 import math
 from collections.abc import Sequence
 
+from lomara.protocol.timing import TimingConfig
+
 # Real seconds.
-MIN_TAKEOVER_SECONDS = 0.5
-MAX_TAKEOVER_SECONDS = 3.0
-# A leader that is not busy appends more often than this.
-USUAL_INTERVAL_SECONDS = 0.2
 INTERVAL_HISTORY_SECONDS = 60.0
 # A few steps of a leader visit every box, and may be longer than any that was measured.
 DELAY_SECONDS_PER_BOX = 20e-6
@@ -36,14 +34,15 @@ def get_successor_delay(names: Sequence[str], cell: int, name: str, last_leader:
 class TakeoverTimeout:
     """Follows the measured speed of the leader, so that a slow one is not deposed."""
 
-    def __init__(self) -> None:
+    def __init__(self, timing: TimingConfig) -> None:
+        self._timing = timing
         self.box_count = 0
         self._delay_seconds = 0.0
         self._delay_expiry_time = -math.inf
 
     def record_interval(self, seconds: float, now: float) -> None:
         """`seconds` lay between two batches. More than the timeout was an outage, not a delay."""
-        delay_seconds = seconds - USUAL_INTERVAL_SECONDS
+        delay_seconds = seconds - self._timing.usual_batch_seconds
         if delay_seconds > self._get_delay_seconds(now) and seconds <= self.get_seconds(now):
             self._delay_seconds = delay_seconds
             self._delay_expiry_time = now + INTERVAL_HISTORY_SECONDS
@@ -51,10 +50,10 @@ class TakeoverTimeout:
     def get_seconds(self, now: float, is_leader_gone: bool = False) -> float:
         """A leader that is gone cannot be merely slow, whatever the size of its state."""
         if is_leader_gone:
-            return MIN_TAKEOVER_SECONDS
+            return self._timing.min_takeover_seconds
         fleet_seconds = min(DELAY_SECONDS_PER_BOX * self.box_count, MAX_FLEET_DELAY_SECONDS)
         delay = max(2 * self._get_delay_seconds(now), fleet_seconds)
-        return min(MIN_TAKEOVER_SECONDS + delay, MAX_TAKEOVER_SECONDS)
+        return min(self._timing.min_takeover_seconds + delay, self._timing.max_takeover_seconds)
 
     def _get_delay_seconds(self, now: float) -> float:
         return self._delay_seconds if now < self._delay_expiry_time else 0.0

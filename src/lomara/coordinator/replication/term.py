@@ -23,8 +23,6 @@ from lomara.protocol.errors import LomaraError
 from lomara.protocol.identifiers import create_history_id
 from lomara.protocol.link_pacing import get_frame_interval
 
-# An idle leader appends this often, which is its heartbeat to followers and workers.
-BATCH_INTERVAL_SECONDS = 0.1
 # Advancing cluster time visits every job, so it happens at most this often, and at most this many
 # times in the interval of paced batches.
 CLOCK_RESOLUTION_SECONDS = 0.004
@@ -57,6 +55,7 @@ class Term:
         self._config = config
         self._log = log
         self._controller = controller
+        self.timing = controller.timing
         self._snapshots = snapshots
         state = controller.state
         self._time_offset = state.time - state.clock.to_cluster_seconds(clock_origin)
@@ -183,7 +182,7 @@ class Term:
                 start_time = asyncio.get_running_loop().time()
                 await self._commit_batch(epoch, index)
                 await self._collect_reports(start_time)
-                await self._plan_batch(start_time + BATCH_INTERVAL_SECONDS)
+                await self._plan_batch(start_time + self.timing.heartbeat_seconds)
             if isinstance(self._failure, LeadershipLost):  # Set by resign().
                 with contextlib.suppress(LeadershipLost):
                     version = self._controller.state.cluster_version
@@ -310,8 +309,9 @@ class Term:
         batch = encode_batch(commands, state.cluster_version)
         self._batch_cpu_time, self._batch_plan_seconds = time.thread_time(), 0.0
         workers = state.workers.values()
-        frame_interval = get_frame_interval(len(workers), sum(len(x.boxes) for x in workers))
-        self._batch_interval = min(frame_interval, BATCH_INTERVAL_SECONDS)
+        box_count = sum(len(worker.boxes) for worker in workers)
+        frame_interval = get_frame_interval(len(workers), box_count, self.timing)
+        self._batch_interval = min(frame_interval, self.timing.heartbeat_seconds)
         controller.preparer.is_enabled = not frame_interval  # Each hint is a further frame.
         self._urgent_wakeup.clear()
         wall_time = time.time()

@@ -54,7 +54,7 @@ class Upgrade:
 
     def create_controller(self) -> Controller:
         logger.info("converting the state to log format %d", FORMAT_VERSION)
-        return Controller.load(self._open_log().create_snapshot())
+        return Controller.load(self._open_log().create_snapshot(), self._config.timing)
 
     def discard_log(self) -> None:
         self._log = None
