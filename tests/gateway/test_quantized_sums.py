@@ -90,6 +90,23 @@ async def test_gateway_forwards_updates_without_loss(
     assert sent_bytes <= sum(len(stream) + 12 for stream in streams) < 300_000 / 8
 
 
+async def test_cluster_stores_forwarded_updates_without_expanding_them(
+    client, start_gateway, create_box
+):
+    start_gateway("packed", hold_seconds=0)
+    submit_task(client, "packed", MODEL, **KEYS)
+    boxes = await start_boxes(create_box, "packed")
+
+    def count_stored_bytes():
+        return sum(node.blob_bytes for node in client.get_status().nodes)
+
+    stream, initial_bytes = encode_delta(boxes[0], create_delta(0)), count_stored_bytes()
+    await boxes[0].upload_body(stream, 10)
+
+    await asyncio.to_thread(wait_until, lambda: client.get_task("packed").acknowledged_count)
+    assert count_stored_bytes() - initial_bytes < 4 * len(stream) < 300_000
+
+
 async def test_sum_of_min_sum_size_is_small_and_shows_no_member(client, start_gateway, create_box):
     gateway = start_gateway("pooled", min_sum_size=3)
     submit_task(client, "pooled", MODEL, **KEYS)

@@ -97,6 +97,21 @@ def find_largest_tensor(chunks: Iterable[Chunk], model_layout: Layout) -> str:
     return _find_largest_value(max(chunks, key=Chunk.sum_squares), model_layout)
 
 
+def check_streams(model_layout: Layout, streams: Iterable[WeightedStream]) -> None:
+    """Check each stream without adding it. The first failure raises InvalidStreamsError."""
+    scratch = np.empty(CHUNK_SIZE, np.float32)
+    for stream in streams:
+        assert stream.check is not None
+        lease_id, quantization, sample_count = stream.check
+        try:
+            for _ in read_checked_chunks(
+                stream.data, model_layout, quantization, sample_count, scratch
+            ):
+                pass
+        except LomaraError as error:
+            raise InvalidStreamsError({lease_id: error}) from None
+
+
 def add_streams(
     output: Buffer, model_layout: Layout, streams: Sequence[WeightedStream]
 ) -> Iterator[None]:

@@ -16,6 +16,7 @@ from lomara.aggregation.blocks import (
     map_ranges,
     plan_blocks,
 )
+from lomara.aggregation.packed_sums import is_packed, unpack_sum
 from lomara.aggregation.quantized import StreamCheck, WeightedStream, add_streams
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.tasks import Member
@@ -27,7 +28,7 @@ from lomara.protocol.tensors import (
     create_hasher,
     parse_layout,
 )
-from lomara.protocol.tensors.layout import write_header
+from lomara.protocol.tensors.layout import allocate_buffer, write_header
 from lomara.protocol.tensors.quantized import is_quantized
 
 
@@ -39,6 +40,9 @@ class Term(NamedTuple):
     members: Sequence[Member] = ()  # Whose tensor names data uses. Empty: those of the output.
     head_factors: Mapping[str, float] | None = None  # By task, in place of `factor` in its head.
     check: StreamCheck | None = None  # For a `quantized` update whose chunks are not yet validated.
+
+    def to_stream(self) -> WeightedStream:
+        return WeightedStream(self.data, self.factor, self.head_factors or {}, self.check)
 
 
 def accumulate_terms(
@@ -55,12 +59,33 @@ def accumulate_terms(
     output has get_sum_layout(model_layout).size bytes and needs no initialization. `members`
     are those of the model, and matter only if a term has others. Terms are added in order, so
     the result is bit-identical for every thread_count and every division into calls. `quantized`
-    updates are added last, in one thread, and must have the model's own tensor names.
+    updates are added next, in one thread, and must have the model's own tensor names. Packed sums
+    are added last.
     """
+    packed_terms = [term for term in terms if is_packed(term.data)]
+    terms = [term for term in terms if not is_packed(term.data)]
     for blocks, group, is_added in _plan_passes(output, model_layout, terms, members, add):
         map_ranges(partial(_accumulate_blocks, output, group, is_added), blocks, thread_count)
     for _ in _add_quantized_terms(output, model_layout, terms):
         pass
+    for term in packed_terms:
+        _add_packed_sum(output, model_layout, term, members)
+
+
+def _add_packed_sum(
+    output: Buffer, model_layout: Layout, term: Term, members: Sequence[Member]
+) -> None:
+    layout, streams = unpack_sum(term.data, term.factor)
+    has_same_members = tuple(term.members or members) == tuple(members)
+    if has_same_members and get_sum_layout(layout).header == get_sum_layout(model_layout).header:
+        for _ in add_streams(output, layout, streams):
+            pass
+        return
+    # The sum precedes a merge or a split, and only a dense term can have other tensor names.
+    dense = allocate_buffer(get_sum_layout(layout).size)
+    accumulate_terms(dense, layout, [Term(x.data, x.factor, (), x.head_factors) for x in streams])
+    dense_term = Term(dense, 1.0, term.members)
+    accumulate_terms(output, model_layout, [dense_term], members=members, add=True)
 
 
 def accumulate_terms_in_steps(
@@ -88,11 +113,7 @@ def _clear_sum(output: Buffer, model_layout: Layout) -> Iterator[None]:
 def _add_quantized_terms(
     output: Buffer, model_layout: Layout, terms: Sequence[Term]
 ) -> Iterator[None]:
-    streams = [
-        WeightedStream(term.data, term.factor, term.head_factors or {}, term.check)
-        for term in terms
-        if is_quantized(term.data)
-    ]
+    streams = [term.to_stream() for term in terms if is_quantized(term.data)]
     return add_streams(output, model_layout, streams)
 
 

@@ -4,13 +4,14 @@ import asyncio
 import contextlib
 import time
 from collections import Counter
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from statistics import fmean
 from weakref import WeakValueDictionary
 
-from lomara.aggregation import accumulate_terms, get_sum_layout
+from lomara.aggregation import Term, accumulate_terms, get_sum_layout
 from lomara.aggregation.forwarding import is_forwarded, split_forwarded_updates
-from lomara.aggregation.quantized import InvalidStreamsError
+from lomara.aggregation.packed_sums import is_packing_cheaper, pack_sum
+from lomara.aggregation.quantized import InvalidStreamsError, check_streams
 from lomara.aggregation.sum_validation import decode_sum, validate_sum
 from lomara.aggregator.access import Peer
 from lomara.aggregator.context import SUM_MEMORY_SHARE, WorkerContext
@@ -59,42 +60,46 @@ def _check_declared_norms(tickets: list[Ticket], updates: list[Update]) -> None:
 
 
 def _load_sum(
-    total: memoryview,
     data: memoryview,
     layout: Layout,
     digest: str,
     tickets: list[Ticket],
     updates: list[Update],
-) -> None:
-    """Check a gateway's sum in any of its forms, and write it to `total` as a dense one."""
+    allocate: Callable[[int], memoryview],
+) -> memoryview:
+    """Check a gateway's sum in any of its forms, and return the dense or packed sum to store."""
     noise_factor = max(
         ticket.quantization.compute_noise_factor(update.sample_count) if ticket.quantization else 1
         for ticket, update in zip(tickets, updates, strict=True)
     )
-    if len(data) == len(total):
+    dense_size = get_sum_layout(layout).size
+    if len(data) == dense_size:
+        total = allocate(dense_size)
         total[:] = data
         validate_sum(total, layout, digest, updates, noise_factor)
-    elif (actual_digest := compute_digest(data)) != digest:
+        return total
+    if (actual_digest := compute_digest(data)) != digest:
         message = f"the sum's digest {actual_digest} differs from the declared one"
         raise LomaraError("corrupt", message)
-    elif is_forwarded(data):
-        _add_forwarded_updates(total, data, layout, tickets, updates)
-    elif (quantization := tickets[0].quantization) and not quantization.is_clipped:
-        bits = quantization.compute_sum_bits(update.sample_count for update in updates)
-        decode_sum(total, data, layout, updates, noise_factor * compute_noise_factor(bits))
-    else:
+    if is_forwarded(data):
+        return _load_forwarded_updates(data, layout, tickets, updates, allocate)
+    if (quantization := tickets[0].quantization) is None or quantization.is_clipped:
         raise LomaraError("invalid", "the sum of a private task is rounded; expected it exact")
+    bits = quantization.compute_sum_bits(update.sample_count for update in updates)
+    total = allocate(dense_size)
+    decode_sum(total, data, layout, updates, noise_factor * compute_noise_factor(bits))
+    return total
 
 
-def _add_forwarded_updates(
-    total: memoryview,
+def _load_forwarded_updates(
     data: memoryview,
     layout: Layout,
     tickets: list[Ticket],
     updates: list[Update],
-) -> None:
+    allocate: Callable[[int], memoryview],
+) -> memoryview:
     """Each passes the checks of an upload."""
-    streams, terms = split_forwarded_updates(data, len(updates)), []
+    streams, terms = split_forwarded_updates(data, len(updates)), list[Term]()
     for ticket, update, stream in zip(tickets, updates, streams, strict=True):
         if len(stream) > (max_size := get_max_upload_size(ticket, layout)):
             message = f"the update of {ticket.lease} has {len(stream)} bytes, over {max_size}"
@@ -106,7 +111,13 @@ def _add_forwarded_updates(
             raise LomaraError("invalid", f"the update of {ticket.lease} declares another norm")
         terms.append(create_term(ticket, update, stream))
     try:
+        if is_packing_cheaper(layout, len(data)):
+            weighted_streams = [term.to_stream() for term in terms]
+            check_streams(layout, weighted_streams)
+            return pack_sum(layout, weighted_streams)
+        total = allocate(get_sum_layout(layout).size)
         accumulate_terms(total, layout, terms)
+        return total
     except InvalidStreamsError as error:
         lease_id, cause = next(iter(error.errors.items()))
         raise LomaraError(
@@ -202,13 +213,12 @@ class GatewaySumReceiver:
         self, slot: Slot, layout: Layout, digest: str, tickets: list[Ticket], updates: list[Update]
     ) -> SumStored:
         context = self._context
-        size = get_sum_layout(layout).size
+        size, allocate = get_sum_layout(layout).size, context.buffers.allocate
         async with self._limiter.reserve(size, context.load.measure_commit_wait):
-            total = context.buffers.allocate(size)
             try:
                 data = await slot.load_data()
-                await context.compute_threads.run(
-                    _load_sum, total, data, layout, digest, tickets, updates
+                total = await context.compute_threads.run(
+                    _load_sum, data, layout, digest, tickets, updates, allocate
                 )
             except OSError as error:
                 raise LomaraError("unavailable", f"cannot read the spool: {error}") from error

@@ -65,7 +65,8 @@ def _get_round_id(order: RoundOrder) -> int:
 
 def _estimate_memory(order: AggregateRound) -> int:
     """Return the bytes of the total, and of the old and the new model and optimizer state."""
-    sum_bytes = max((item.blob.size for item in order.inputs.sums), default=0)
+    # A packed sum is smaller than the total.
+    sum_bytes = max([order.inputs.model.size, *(item.blob.size for item in order.inputs.sums)])
     state_bytes = order.optimizer_state.size if order.optimizer_state else 0
     if not order.optimizer_state and order.optimizer.name != "fedavg":
         state_bytes = sum_bytes  # The first state has up to two moments, and no predecessor.

@@ -1,6 +1,7 @@
 """A worker's subtotals: for each round, the total of the sums that its reducer assigned here."""
 
 import asyncio
+import math
 import time
 from collections.abc import Collection, Sequence
 from dataclasses import dataclass, field
@@ -9,12 +10,13 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from lomara.aggregation import Term, accumulate_terms, add_sum_ranges, get_sum_layout
+from lomara.aggregation import Term, accumulate_terms, add_sum_ranges
+from lomara.aggregation.packed_sums import is_packed, read_sum_layout
 from lomara.aggregator.computation import run_computation
 from lomara.aggregator.context import SUM_MEMORY_SHARE, THREADS_PER_OPERATION, WorkerContext
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.link import RoundInputs, SumInput, WorkerInfo
-from lomara.protocol.tensors import Layout, compute_digest, parse_layout
+from lomara.protocol.tensors import Layout, compute_digest
 from lomara.runtime.concurrency import SingleFlight
 from lomara.storage.peers import get_transfer_timeout
 from lomara.transport.connection import Connection
@@ -182,7 +184,8 @@ class SubtotalStore:
     async def _replace_subtotal(self, state: _Round, inputs: RoundInputs, key: str) -> Subtotal:
         context = self._context
         scales = {item.blob.id: item.scale for item in inputs.sums}
-        batch_size = context.get_memory_share(SUM_MEMORY_SHARE) // inputs.sums[0].blob.size
+        max_size = max(item.blob.size for item in inputs.sums)
+        batch_size = context.get_memory_share(SUM_MEMORY_SHARE) // max_size
         batch_size = max(2, min(batch_size, MAX_CONCURRENT_SUM_COUNT))
         async with state.lock:
             if state.subtotal and not state.subtotal.scales.items() <= scales.items():
@@ -208,7 +211,8 @@ class SubtotalStore:
                     add=start > 0,
                     thread_count=THREADS_PER_OPERATION,
                 )
-                byte_count = (len(terms) + 1) * layout.size
+                has_streams = any(is_packed(term.data) for term in terms)
+                byte_count = math.inf if has_streams else (len(terms) + 1) * layout.size
                 await run_computation(context.compute_threads, byte_count, add_terms)
                 terms.clear()
             state.subtotal = Subtotal(key, scales, layout, data)
@@ -220,9 +224,7 @@ class SubtotalStore:
         blob = first.blob if first.members == inputs.members else inputs.model
         data = await self._context.blobs.load(blob, inputs.job)
         threads = self._context.compute_threads
-        return get_sum_layout(
-            await run_computation(threads, len(data), partial(parse_layout, data))
-        )
+        return await run_computation(threads, len(data), partial(read_sum_layout, data))
 
     async def _load_sum(self, item: SumInput, job_name: str) -> Term:
         blobs = self._context.blobs
