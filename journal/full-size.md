@@ -10,3 +10,30 @@ of at most 7.0 s. The centre took 6.6 MB/s and its workers 40 ms of CPU an updat
 **The question for separate machines:** 25 times that is 165 MB/s and up to 15 cores, before copies. Can three machines with their own links and disks, 30 ms from
 the sites, carry it, and can two after the loss of a zone? Loopback has no link to fill, and one machine cannot lose a third of its disks and network.
 The smallest cluster has those three, a driver, and six machines for the 40 sites.
+
+### The centre expanded what it received
+
+The first attempt (`fe1563a8`) collapsed before its fault, and was stopped at 640 s.
+
+| | |
+| --- | --- |
+| Sent by the gateways | About 100 MB/s |
+| Received by the three machines together | 600 to 750 MB/s, which is their limit |
+| Their workers' CPU | 4 to 5 of 24 cores |
+| A sum's delivery, where it was logged as slow | Means of 11 to 87 s by task |
+| Running leases | 24,000 at 380 s, and 4,200 at 520 s, when the gateways' disks were full |
+| After the zone's loss | The two survivors had round trips of 60 to 170 ms, and lost their quorum six times in 65 s (K18) |
+
+We had expected CPU to be the limit. But a worker decoded each forwarded group of updates into a dense sum, and copied that to another node. A median site has
+about 40 updates of 1.5 MB for a model of 200 MB. Slow receipts then made late updates leave in ever smaller sums, each again of the dense size. The local run had
+hidden this, because loopback carries gigabytes a second and the report counts only the traffic between the centre and the sites.
+
+| Option | Verdict |
+| --- | --- |
+| A longer `hold_seconds` | Fewer sums, but later receipts, and no default would suit every site. |
+| Add several gateways' sums before storing one | Each sum's receipt would wait for other sites, and the leader would have to decide them together. |
+| Store the checked updates with their factors, and let the reducer decode them | **Chosen.** The leader and the log do not change, since a blob is opaque to them. Each update is decoded twice at the centre. |
+
+A sum is packed only up to half of the dense size, so that a busy job's decoding stays on all workers instead of its one reducer. Compaction still counts sums, not bytes,
+which bounds the decoding that a lost reducer's successor repeats. Workers that serve boxes directly still store dense sums: there a fast store would keep the batches small, and
+nothing would bound the reducer's load.
