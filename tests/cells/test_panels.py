@@ -25,9 +25,10 @@ def evaluate_pending(cells, get_loss, *skipped_cells):
     """Run every pending evaluation. get_loss takes a cell's number and a version's."""
     cells.advance(1)
     for cell in cells.cells:
-        for box, numbers in {} if cell in skipped_cells else list_pending(cell).items():
-            for number in numbers:
-                run_evaluation_lease(cell, box, get_loss(cell.number, number), version=number)
+        if cell not in skipped_cells:
+            for box, numbers in list_pending(cell).items():
+                for number in numbers:
+                    run_evaluation_lease(cell, box, get_loss(cell.number, number), version=number)
     cells.advance(1)
 
 

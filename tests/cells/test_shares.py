@@ -31,9 +31,9 @@ def test_reason_names_its_cell_if_it_omits_boxes_of_another(
 @pytest.mark.parametrize(
     ("slot_counts", "expected_reason"),
     [
-        ((0, 0), "OBSTACLE; 5 with dataset 'a' are offline"),
-        ((4, 0), "OBSTACLE; 5 with dataset 'a' are offline"),
-        ((4, 4), "in cell 0, OBSTACLE; 3 with dataset 'a' are offline"),
+        ((0, 0), "INFEASIBLE; 5 with dataset 'a' are offline"),
+        ((4, 0), "INFEASIBLE; 5 with dataset 'a' are offline"),
+        ((4, 4), "in cell 0, INFEASIBLE; 3 with dataset 'a' are offline"),
     ],
 )
 def test_reason_without_a_cell_counts_the_offline_boxes_of_all(slot_counts, expected_reason):
@@ -41,6 +41,6 @@ def test_reason_without_a_cell_counts_the_offline_boxes_of_all(slot_counts, expe
     for item, offline_count in zip(cells, (3, 2), strict=True):
         item.share.unavailable_box_counts = {"offline": offline_count}
         item.share.unavailable_boxes = f"{offline_count} with dataset 'a' are offline"
-        item.share.reason = f"OBSTACLE; {item.share.unavailable_boxes}"
+        item.share.reason = f"INFEASIBLE; {item.share.unavailable_boxes}"
 
     assert merge_shares(cells).reason == expected_reason

@@ -142,8 +142,9 @@ def test_pause_outlasts_the_end_and_the_extension_of_a_task(scenario, is_schedul
     scenario.upload(scenario.grant("a"))
     apply_actions(scenario, "pause")
     scenario.publish()
-    for max_versions in () if is_scheduled else (1, 1, 9):
-        change_task(scenario, max_versions=max_versions)
+    if not is_scheduled:
+        for max_versions in (1, 1, 9):
+            change_task(scenario, max_versions=max_versions)
     assert (task.status, scenario.get_job().demand) == ("paused", "none")
 
     apply_actions(scenario, "resume")

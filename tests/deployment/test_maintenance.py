@@ -10,7 +10,7 @@ from support.held_boxes import UPDATE, HeldHost, start_box, submit_task
 from support.scripted_worker import wait_until
 
 from lomara.config import get_bulk_offset
-from lomara.deployment.maintenance import list_stop_obstacles
+from lomara.deployment.maintenance import list_stop_blockers
 from lomara.protocol.api import ClusterStatus, NodeStatus
 from lomara.protocol.box import Receipt
 from lomara.protocol.values import BYTES_PER_MEGABIT
@@ -29,7 +29,7 @@ def create_status(node_count, first_node=None, **fields):
 
 
 @pytest.mark.parametrize(
-    ("status", "expected_obstacle"),
+    ("status", "expected_blocker"),
     [
         (create_status(3), None),
         (create_status(1), None),
@@ -45,10 +45,10 @@ def create_status(node_count, first_node=None, **fields):
         (create_status(3, unspread_blob_count=1), "another zone"),
     ],
 )
-def test_obstacles_to_a_stop(status, expected_obstacle):
-    obstacles = list_stop_obstacles(status)
+def test_blockers_of_a_stop(status, expected_blocker):
+    blockers = list_stop_blockers(status)
 
-    assert expected_obstacle in obstacles[0] if expected_obstacle else obstacles == []
+    assert expected_blocker in blockers[0] if expected_blocker else blockers == []
 
 
 async def run_command(cluster, *arguments):

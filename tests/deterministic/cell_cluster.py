@@ -160,10 +160,10 @@ class MovingBox(Box):
 class CellCluster(CellLog, Cluster):
     cell_classes = (GatewayCell, PlainCell)
 
-    def __init__(self, seed, has_room=False):
-        super().__init__(seed, has_room)
+    def __init__(self, seed, has_suspension=False):
+        super().__init__(seed, has_suspension)
         self.join_root(self)
-        self.logs = [self, *(cell_class(seed, has_room) for cell_class in self.cell_classes)]
+        self.logs = [self, *(cell_class(seed, has_suspension) for cell_class in self.cell_classes)]
         for log in self.logs[1:]:
             log.attach(self)
         self.boxes = [

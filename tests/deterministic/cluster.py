@@ -43,7 +43,7 @@ class Cluster:
     cell_count = 1
     timing = DEFAULT_TIMING
 
-    def __init__(self, seed, has_room=False):
+    def __init__(self, seed, has_suspension=False):
         self.generator = generator = random.Random(seed)
         node_count = generator.choice((3, 3, 5))
         self.copy_count = node_count // 2 + 1
@@ -55,9 +55,10 @@ class Cluster:
             Box(self, f"box{index}", Capacity(slots, 4.0, 10.0, 50.0, ("data",), ("trainer",)))
             for index, slots in enumerate(generator.choices((1, 2, 2), k=6))
         ]
-        self._has_room = has_room
-        for box in self.boxes[1:] if has_room else ():
-            box.capacity = replace(box.capacity, max_suspended_leases=generator.randint(1, 2))
+        self._has_suspension = has_suspension
+        if has_suspension:
+            for box in self.boxes[1:]:
+                box.capacity = replace(box.capacity, max_suspended_leases=generator.randint(1, 2))
         self.fault_count = 0
         self.fault_tasks = []  # They end before the recovery begins.
         self._blob_numbers = itertools.count(self.cell * 10**9)
@@ -265,7 +266,7 @@ class Cluster:
                 self.start_task(self._read_versions())
             self.start_task(self._administer())
             self.start_task(self._check_redundancy())
-            if self._has_room:
+            if self._has_suspension:
                 self.start_task(self._change_slices())
             disturbance = self.start_task(self._disturb_boxes())
             while loop.time() < FAULT_SECONDS:
@@ -313,8 +314,8 @@ VIRTUAL_TIME_MODULE = SimpleNamespace(
 )
 
 
-def run_seed(seed: int, has_room: bool = False, cluster_class: type = Cluster) -> Cluster:
-    cluster = cluster_class(seed, has_room)
+def run_seed(seed: int, has_suspension: bool = False, cluster_class: type = Cluster) -> Cluster:
+    cluster = cluster_class(seed, has_suspension)
     # Rounds of six boxes would never reach the production threshold for compaction.
     with (
         mock.patch.object(aggregation, "MAX_COMPACTION_SUM_COUNT", 2),

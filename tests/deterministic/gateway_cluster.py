@@ -18,8 +18,8 @@ _CLOCK = SimpleNamespace(monotonic=lambda: asyncio.get_running_loop().time())
 
 
 class GatewayCluster(Cluster):
-    def __init__(self, seed, has_room=False):
-        super().__init__(seed, has_room)
+    def __init__(self, seed, has_suspension=False):
+        super().__init__(seed, has_suspension)
         generator = self.generator
         self.policy = GatewayPolicy(
             min_sum_size=generator.choice((1, 1, 2)), hold_seconds=generator.choice((0, 1, 150))

@@ -21,8 +21,8 @@ LEADER_FAULTS = ("crash", "pause", "mute", "deafen", "etcd", "all")
 
 
 class QueuingCluster(Cluster):
-    def __init__(self, seed, has_room=False):
-        super().__init__(seed, has_room)
+    def __init__(self, seed, has_suspension=False):
+        super().__init__(seed, has_suspension)
         for box in self.boxes[1:]:
             box.capacity = replace(box.capacity, features=(QUEUED_GRANTS_FEATURE,))
 
@@ -75,8 +75,8 @@ class QueuingGatewayCluster(QueuingCluster, GatewayCluster):
 class DirectedCluster(QueuingCluster):
     """Each of LEADER_FAULTS occurs while a box holds a queued grant, and a queued start follows."""
 
-    def __init__(self, seed, has_room=False):
-        super().__init__(seed, has_room)
+    def __init__(self, seed, has_suspension=False):
+        super().__init__(seed, has_suspension)
         self.completed_faults = []
 
     async def _submit_tasks(self):

@@ -65,8 +65,8 @@ class StepFaultCluster(CellCluster):
 
     cell_classes = (FirstCell, PlainCell)
 
-    def __init__(self, faults, seed, has_room):
-        super().__init__(seed, has_room)
+    def __init__(self, faults, seed, has_suspension):
+        super().__init__(seed, has_suspension)
         for box, site in zip(self.boxes, (*SITES, *SITES[:1], *[MOVING_SITE] * 2), strict=True):
             box.site = site
         self._faults = faults

@@ -51,8 +51,9 @@ class SynchronousCluster(Cluster):
         for name, target_updates in ((TASK, generator.randint(3, 6)), ("all", "all")):
             await self._submit_task(name, target_updates=target_updates, **SYNCHRONOUS_KEYS)
         family_keys = {"merge_family": "family", "head_tensors": ("head",), "target_updates": "all"}
-        for name in FAMILY[:2] if generator.random() < 0.5 else ():
-            await self._submit_task(name, **family_keys, **SYNCHRONOUS_KEYS)
+        if generator.random() < 0.5:
+            for name in FAMILY[:2]:
+                await self._submit_task(name, **family_keys, **SYNCHRONOUS_KEYS)
         while asyncio.get_running_loop().time() < FAULT_SECONDS - 6:
             await asyncio.sleep(generator.uniform(1, 6))
             name = generator.choice((TASK, "all"))
@@ -76,8 +77,8 @@ class StepFault(NamedTuple):
 class StepFaultCluster(SynchronousCluster):
     """Each listed fault follows one step. It has no random fault of a node."""
 
-    def __init__(self, faults, seed, has_room):
-        super().__init__(seed, has_room)
+    def __init__(self, faults, seed, has_suspension):
+        super().__init__(seed, has_suspension)
         self._faults = faults
         self._trigger = None  # The next fault, and the future of the task that runs it.
         self._last_worker = None

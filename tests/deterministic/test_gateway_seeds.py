@@ -12,10 +12,10 @@ pytestmark = pytest.mark.slow
 SEED_COUNT = 40 if os.environ.get("CI") else 20
 
 
-@pytest.mark.parametrize("has_room", [False, True])
-def test_promises_and_min_sum_size_hold_with_faulty_gateways(has_room):
-    seeds = range(has_room, SEED_COUNT, 2)
-    clusters = [run_seed(seed, has_room, GatewayCluster) for seed in seeds]
+@pytest.mark.parametrize("has_suspension", [False, True])
+def test_promises_and_min_sum_size_hold_with_faulty_gateways(has_suspension):
+    seeds = range(has_suspension, SEED_COUNT, 2)
+    clusters = [run_seed(seed, has_suspension, GatewayCluster) for seed in seeds]
 
     for min_sum_size in (1, 2):
         assert any(

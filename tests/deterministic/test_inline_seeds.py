@@ -19,8 +19,8 @@ pytestmark = pytest.mark.slow
 )
 def test_promises_hold_when_inline_uploads_are_lost_or_discarded(base_class, seed_count):
     class InlineCluster(base_class):
-        def __init__(self, seed, has_room=False):
-            super().__init__(seed, has_room)
+        def __init__(self, seed, has_suspension=False):
+            super().__init__(seed, has_suspension)
             for box in self.boxes[:-1]:
                 features = (*box.capacity.features, INLINE_FEATURE)
                 box.capacity = replace(box.capacity, features=features)

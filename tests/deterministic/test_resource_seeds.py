@@ -17,8 +17,8 @@ SEED_COUNT = 20 if os.environ.get("CI") else 5
 @pytest.mark.parametrize("base_class", [Cluster, QueuingCluster])
 def test_no_box_exceeds_its_memory_or_gpus(base_class, seed):
     class ResourceCluster(base_class):
-        def __init__(self, seed, has_room=False):
-            super().__init__(seed, has_room)
+        def __init__(self, seed, has_suspension=False):
+            super().__init__(seed, has_suspension)
             for box in self.boxes:
                 box.capacity = replace(box.capacity, memory_mb=1000, gpus=1)
 

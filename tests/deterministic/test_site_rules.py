@@ -38,7 +38,7 @@ class RestrictedCluster(cluster_module.Cluster):
 def test_rules_and_records_hold_under_seeded_faults(seed, monkeypatch):
     monkeypatch.setattr(cluster_module, "Cluster", RestrictedCluster)
 
-    state = cluster_module.run_seed(seed, has_room=seed % 2 == 1).auditor.state
+    state = cluster_module.run_seed(seed, has_suspension=seed % 2 == 1).auditor.state
 
     for task in state.tasks.values():
         counts = Counter()

@@ -19,5 +19,5 @@ def test_capacity_and_promises_hold_with_suspensions(is_batched, monkeypatch):
         monkeypatch.setattr(
             term, "get_frame_interval", lambda *counts: DEFAULT_TIMING.heartbeat_seconds
         )
-    clusters = (run_seed(seed, has_room=True) for seed in range(is_batched, SEED_COUNT, 2))
+    clusters = (run_seed(seed, has_suspension=True) for seed in range(is_batched, SEED_COUNT, 2))
     assert sum(box.suspension_count for cluster in clusters for box in cluster.boxes) > SEED_COUNT

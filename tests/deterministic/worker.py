@@ -108,8 +108,9 @@ class Worker:
             self._start_batches()
             if self._link:
                 self._link.send(msgspec.msgpack.encode(link.ReportFrame(self._sequence, [])))
-            for _, socket in self._boxes.values() if step % 5 == 0 else ():
-                socket.send(Heartbeat())
+            if step % 5 == 0:
+                for _, socket in self._boxes.values():
+                    socket.send(Heartbeat())
 
     async def _receive_frames(self, socket):
         while True:

@@ -131,11 +131,13 @@ def test_sums_that_leave_are_equal_or_disjoint_through_losses_and_retries(seed):
         waiting[f"box{index}:1"] = create_update(f"box{index}:1")
         if generator.random() < 0.2:
             del waiting[generator.choice(sorted(waiting))]
-        for members in list_groups(groups, list(waiting.values())) if index % 4 == 0 else ():
-            groups.fix_members(members)
-            sent.add(frozenset(members))
-            for lease_id in members if generator.random() < 0.5 else ():
-                del waiting[lease_id]
+        if index % 4 == 0:
+            for members in list_groups(groups, list(waiting.values())):
+                groups.fix_members(members)
+                sent.add(frozenset(members))
+                if generator.random() < 0.5:
+                    for lease_id in members:
+                        del waiting[lease_id]
 
     assert len(sent) > 10 and min(map(len, sent)) >= 3
     assert sum(map(len, sent)) == len(frozenset().union(*sent))

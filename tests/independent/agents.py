@@ -112,27 +112,31 @@ def check_receipts(record: Record) -> Iterator[str]:
 def check_error_feedback(record: Record) -> Iterator[str]:
     """However many updates a box sends, their total is within one spacing of the exact one."""
     for task, spec in record.specs.items():
-        for box in load(record.initial_models[task]) if "privacy" not in spec else ():
-            delta = agent_trainer.create_delta(box)
-            errors, tolerance = np.zeros(delta.shape), ENCODING_SPACINGS[spec["encoding"]]
-            for index, (update, error) in enumerate(_list_contributions(record, task, box)):
-                errors += update - delta
-                tolerance += error
-                if not (max_error := np.abs(errors).max()) <= tolerance:
-                    yield f"{index + 1} updates of {box} to {task} are off by {max_error}"
-                    break
+        if "privacy" not in spec:
+            for box in load(record.initial_models[task]):
+                delta = agent_trainer.create_delta(box)
+                errors, tolerance = np.zeros(delta.shape), ENCODING_SPACINGS[spec["encoding"]]
+                for index, (update, error) in enumerate(_list_contributions(record, task, box)):
+                    errors += update - delta
+                    tolerance += error
+                    if not (max_error := np.abs(errors).max()) <= tolerance:
+                        yield f"{index + 1} updates of {box} to {task} are off by {max_error}"
+                        break
 
 
 def check_clipping(record: Record) -> Iterator[str]:
     """Along the trainer's delta, whose norm is 100, a private update has the length clip_norm."""
     for task, spec in record.specs.items():
-        for box in load(record.initial_models[task]) if "privacy" in spec else ():
-            delta, privacy = agent_trainer.create_delta(box), spec["privacy"]
-            direction = delta / np.linalg.norm(delta) / privacy["clip_norm"]
-            lengths = [update @ direction for update, _ in _list_contributions(record, task, box)]
-            deviation = privacy["noise_multiplier"] / math.sqrt(max(len(lengths), 1))
-            if lengths and not abs(np.mean(lengths) - 1) < MAX_DEVIATION_COUNT * deviation:
-                yield f"the updates of {box} to {task} have {np.mean(lengths)} times clip_norm"
+        if "privacy" in spec:
+            for box in load(record.initial_models[task]):
+                delta, privacy = agent_trainer.create_delta(box), spec["privacy"]
+                direction = delta / np.linalg.norm(delta) / privacy["clip_norm"]
+                lengths = [
+                    update @ direction for update, _ in _list_contributions(record, task, box)
+                ]
+                deviation = privacy["noise_multiplier"] / math.sqrt(max(len(lengths), 1))
+                if lengths and not abs(np.mean(lengths) - 1) < MAX_DEVIATION_COUNT * deviation:
+                    yield f"the updates of {box} to {task} have {np.mean(lengths)} times clip_norm"
 
 
 def check_bundles(record: Record) -> Iterator[str]:

@@ -119,8 +119,10 @@ def check_noise(record: Record) -> Iterator[str]:
     """A private version is the sum of its updates and of one new draw of noise."""
     for task, versions in record.versions.items():
         privacy = record.specs[task].get("privacy")
+        if not privacy:
+            continue
         earlier_noise: list[np.ndarray] = []
-        for number, version in enumerate(versions[1:] if privacy else (), 1):
+        for number, version in enumerate(versions[1:], 1):
             totals, divisor, _ = _sum_updates(record, task, number)
             box_weights: Counter[str] = Counter()
             for entry in version.manifest["updates"]:
@@ -147,6 +149,6 @@ def check_noise(record: Record) -> Iterator[str]:
             bound = 1.02 * (rho + 2 * math.sqrt(rho * -math.log(privacy["delta"])))
             if not rho < epsilon <= min(bound, privacy["max_epsilon"]):
                 yield f"version {number} of {task} has {epsilon=} for {rho=}"
-        for restore in record.restores if privacy else ():
+        for restore in record.restores:
             if len(versions) - 1 > restore.version_numbers.get(task, math.inf):
                 yield f"{task} published version {len(versions) - 1} after a restore"

@@ -92,12 +92,13 @@ def check_inclusion_deadline(record: Record) -> Iterator[str]:
     reads = sorted(record.reads, key=lambda read: read.start_time)
     numbers = {(lease_id, task): number for lease_id, task, number in _list_published(record)}
     for lease_id, lease in record.leases.items():
-        for task in lease.tasks if lease.receipt_time is not None else ():
-            index = bisect.bisect(reads, lease.receipt_time, key=lambda read: read.start_time)
-            versions = record.versions[task]
-            missed = versions[numbers.get((lease_id, task), len(versions)) - 1].info
-            if index < len(reads) and reads[index].cluster_time < missed["due_time"]:
-                yield f"{lease_id} missed {task} {missed['number']}, which was due later"
+        if lease.receipt_time is not None:
+            for task in lease.tasks:
+                index = bisect.bisect(reads, lease.receipt_time, key=lambda read: read.start_time)
+                versions = record.versions[task]
+                missed = versions[numbers.get((lease_id, task), len(versions)) - 1].info
+                if index < len(reads) and reads[index].cluster_time < missed["due_time"]:
+                    yield f"{lease_id} missed {task} {missed['number']}, which was due later"
 
 
 def check_versions(record: Record) -> Iterator[str]:
@@ -196,11 +197,12 @@ def check_minority(record: Record) -> Iterator[str]:
         for read in reads:
             if read.node in fault.nodes:
                 yield f"{read.node} answered a read while it was cut off"
-        times = [read.cluster_time for read in reads]
-        for task, versions in record.versions.items() if times else ():
-            for info in (version.info for version in versions):
-                if info["node"] in fault.nodes and min(times) < info["publish_time"] < max(times):
-                    yield f"{info['node']} published {task} {info['number']} while it was cut off"
+        if times := [read.cluster_time for read in reads]:
+            for task, versions in record.versions.items():
+                for info in (version.info for version in versions):
+                    node, number = info["node"], info["number"]
+                    if node in fault.nodes and min(times) < info["publish_time"] < max(times):
+                        yield f"{node} published {task} {number} while it was cut off"
         # A grant follows the release of the box's previous lease of that task.
         released = {}
         for lease_id, lease in record.leases.items():
@@ -229,9 +231,10 @@ def check_sums(record: Record) -> Iterator[str]:
         min_size = record.min_sum_sizes.get(leases[0].site, 1)
         if len({lease.box for lease in leases}) < min_size:
             yield f"the sum of {sorted(members)} has fewer than {min_size} boxes"
-        for lease_id in members if min_size > 1 else ():
-            if (other := first_sums.setdefault(lease_id, members)) != members:
-                yield f"the sums of {sorted(members)} and {sorted(other)} overlap"
+        if min_size > 1:
+            for lease_id in members:
+                if (other := first_sums.setdefault(lease_id, members)) != members:
+                    yield f"the sums of {sorted(members)} and {sorted(other)} overlap"
     for lease_id, lease in record.leases.items():
         is_private = record.min_sum_sizes.get(lease.site, 1) > 1
         if is_private and lease.receipt_time is not None and lease_id not in first_sums:
@@ -258,17 +261,18 @@ def compute_worst_shares(record: Record) -> dict[str, float]:
         tenant_totals[spec["tenant"]] += spec["weight"]
     tenant_slot_count = record.box_count * record.capacity["slot_count"] / len(tenant_totals)
     shares = {}
-    for task, spec in record.specs.items() if len(starts) else ():
-        spans = [
-            span
-            for lease in record.leases.values()
-            if lease.tasks == [task]
-            for span in _list_device_spans(lease, record.end_time)
-        ]
-        clipped = np.clip(np.reshape(spans, (1, -1)), starts, starts + SHARE_WINDOW_SECONDS)
-        seconds = (clipped[:, 1::2] - clipped[:, ::2]).sum(axis=1).min()
-        entitlement = tenant_slot_count * spec["weight"] / tenant_totals[spec["tenant"]]
-        shares[task] = float(seconds / (entitlement * SHARE_WINDOW_SECONDS))
+    if len(starts) > 0:
+        for task, spec in record.specs.items():
+            spans = [
+                span
+                for lease in record.leases.values()
+                if lease.tasks == [task]
+                for span in _list_device_spans(lease, record.end_time)
+            ]
+            clipped = np.clip(np.reshape(spans, (1, -1)), starts, starts + SHARE_WINDOW_SECONDS)
+            seconds = (clipped[:, 1::2] - clipped[:, ::2]).sum(axis=1).min()
+            entitlement = tenant_slot_count * spec["weight"] / tenant_totals[spec["tenant"]]
+            shares[task] = float(seconds / (entitlement * SHARE_WINDOW_SECONDS))
     return shares
 
 

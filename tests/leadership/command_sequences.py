@@ -198,7 +198,7 @@ class CommandSequence:
         box = self.state.boxes.get(name)
         if box and self.draw_bool(0.9):
             capacity = box.declared_capacity or box.capacity
-        running = [lease_id for lease_id in (box.leases if box else ()) if self.draw_bool(0.9)]
+        running = [lease_id for lease_id in box.leases if self.draw_bool(0.9)] if box else []
         hello = Hello(1, name, "site", capacity, running, [])
         self.report(link.BoxJoined(next(self.counter), hello))
 

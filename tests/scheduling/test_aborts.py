@@ -52,9 +52,10 @@ def test_task_that_keeps_revoking_its_leases_leaves_another_its_share(cause):
     simulator = start_simulation(workload, 0)
     if cause == "abort":
         simulator.controller.apply(UpdateTask("a", {"abort_seconds": 45}))
-    for time in range(45, 1500, 45) if cause == "change" else ():
-        simulator.run_until(time)
-        simulator.controller.apply(UpdateTask("a", {"config": {"revision": time}}))
+    if cause == "change":
+        for time in range(45, 1500, 45):
+            simulator.run_until(time)
+            simulator.controller.apply(UpdateTask("a", {"config": {"revision": time}}))
 
     assert get_worst_share(simulator, "b") >= 0.9
 

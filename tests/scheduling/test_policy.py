@@ -345,7 +345,7 @@ def test_trainer_that_always_fails_is_retried_ever_more_slowly(monkeypatch):
     assert "leases failed" in simulator.controller.explain_share("a").reason
 
 
-OBSTACLES = {
+INFEASIBLE_KEYS = {
     "0 offer dataset 'absent'": {"dataset": "absent"},
     "compute_units=9, but the boxes with dataset 'common' declare at most 4": {"compute_units": 9},
     "needs 236 s to download, train and upload, but": {"update_mb": 200},
@@ -353,9 +353,9 @@ OBSTACLES = {
 }
 
 
-@pytest.mark.parametrize("expected", OBSTACLES)
+@pytest.mark.parametrize("expected", INFEASIBLE_KEYS)
 def test_impossible_task_is_explained_with_numbers_and_others_proceed(expected):
-    task = create_task("impossible", **OBSTACLES[expected])
+    task = create_task("impossible", **INFEASIBLE_KEYS[expected])
     workload = create_workload([create_boxes(20)], [task, create_task("other")])
     controller = start_simulation(workload, 200).controller
     spec = create_task_spec(workload, task)

@@ -69,10 +69,6 @@ class AccessPolicy:
             return Peer(None, math.inf)
         return Peer(get_peer_identity(connection), get_peer_expiry_time(connection))
 
-    def get_box_site(self, peer: Peer) -> str:
-        """Return the site that is known before a Hello. On a node, a fleet's is empty."""
-        return peer.identity.scope if peer.identity and peer.identity.role == "box" else self._site
-
     def check_role(self, peer: Peer, *roles: Role) -> None:
         if peer.identity is None:
             return

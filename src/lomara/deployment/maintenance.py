@@ -24,51 +24,51 @@ def _describe_unready_node(node: NodeStatus) -> str:
     return f"{node.name} has not listed its blobs yet" if node.is_storing is False else ""
 
 
-def list_stop_obstacles(status: ClusterStatus) -> list[str]:
+def list_stop_blockers(status: ClusterStatus) -> list[str]:
     """Return why it is not safe to stop any one node now. A draining node may be down."""
     if not status.has_all_leaders:
         return ["the cluster, or one of its cells, has no leader"]
     used_nodes = [node for node in status.nodes if not node.draining]
-    obstacles = list(filter(None, map(_describe_unready_node, used_nodes)))
+    blockers = list(filter(None, map(_describe_unready_node, used_nodes)))
     if count := status.under_replicated_blob_count:
-        obstacles.append(f"{count} blobs have fewer than {status.copy_count} confirmed copies")
+        blockers.append(f"{count} blobs have fewer than {status.copy_count} confirmed copies")
     if count := status.unspread_blob_count:
-        obstacles.append(f"{count} blobs lack a copy in another zone")
-    return obstacles or _list_missing_spares(status)
+        blockers.append(f"{count} blobs lack a copy in another zone")
+    return blockers or _list_missing_spares(status)
 
 
 def _list_missing_spares(status: ClusterStatus) -> list[str]:
     if status.copy_count == 1:  # With one coordinator, no stop is ever safer than now.
         return []
-    obstacles = []
+    blockers = []
     coordinators = [node for node in status.nodes if node.role != "aggregator"]
     voter_count, quorum_count = sum(map(_is_voting, coordinators)), len(coordinators) // 2 + 1
     if voter_count <= quorum_count:
-        obstacles.append(f"{voter_count} coordinators vote, and a quorum needs {quorum_count}")
+        blockers.append(f"{voter_count} coordinators vote, and a quorum needs {quorum_count}")
     storage_count = sum(bool(node.is_storing) for node in status.nodes)
     if storage_count <= status.copy_count:
-        obstacles.append(
+        blockers.append(
             f"{storage_count} aggregators are working and not draining, and an update needs "
             f"{status.copy_count}"
         )
-    return obstacles
+    return blockers
 
 
 def wait_until_safe(client: Client, timeout: float) -> None:
-    """Return once any one node can be stopped, or raise `unavailable` with the obstacles."""
+    """Return once any one node can be stopped, or raise `unavailable` with the blockers."""
     end_time = time.monotonic() + timeout
     while True:
         try:
-            obstacles = list_stop_obstacles(client.get_status())
+            blockers = list_stop_blockers(client.get_status())
         except LomaraError as error:
             if error.code not in RETRYABLE_CODES:
                 raise
-            obstacles = [error.message]
-        if not obstacles:
+            blockers = [error.message]
+        if not blockers:
             return
         if time.monotonic() >= end_time:
             message = f"no further node should be stopped, after {timeout:g} s"
-            raise LomaraError("unavailable", f"{message}: {'; '.join(obstacles)}")
+            raise LomaraError("unavailable", f"{message}: {'; '.join(blockers)}")
         time.sleep(_POLL_SECONDS)
 
 

@@ -7,7 +7,7 @@ import numpy as np
 from lomara.core.jobs.demand import is_waiting_for_members
 from lomara.core.state import Job, Task
 from lomara.leadership.availability import FAILING, count_unavailable_boxes, describe_causes
-from lomara.leadership.feasibility import find_obstacle
+from lomara.leadership.feasibility import find_infeasibility
 from lomara.leadership.share_estimation import get_outlook, is_limited_by_failures
 from lomara.protocol.api import ShareStatus
 from lomara.protocol.resources import RESOURCE_NAMES
@@ -51,11 +51,15 @@ def explain_share(scheduler: Scheduler, task_name: str) -> ShareStatus:
         _add_unavailable_boxes(scheduler, job, status)
         fleet = scheduler.planner.supply_table.fleet
         is_blocked = not job.can_publish or _is_round_aborted(job.job, task)
-        obstacle = find_obstacle(scheduler, job.requirements, fleet) if is_blocked else None
+        infeasibility = (
+            find_infeasibility(scheduler, job.requirements, fleet) if is_blocked else None
+        )
         status.floor_slot_count = max(0.0, ledger.slot_count - count_spare_slots(job)) * fraction
-        status.reason = obstacle.description if obstacle else _describe_wait(job, now, status)
+        status.reason = (
+            infeasibility.description if infeasibility else _describe_wait(job, now, status)
+        )
         status.failure_streak = job.failure_count if _is_failing(job) else 0
-        status.outlook = get_outlook(scheduler, job, status, obstacle)
+        status.outlook = get_outlook(scheduler, job, status, infeasibility)
     return status
 
 

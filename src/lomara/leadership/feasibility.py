@@ -18,7 +18,7 @@ from lomara.scheduling.scheduler import Scheduler
 SNAPSHOT_TOLERANCE = 0.01
 
 
-class Obstacle(NamedTuple):
+class Infeasibility(NamedTuple):
     setting: str  # The key of the task file that is at fault. Empty if none is.
     description: str
 
@@ -32,49 +32,49 @@ def check_feasibility(
 ) -> list[str]:
     """Return why no known box, online or not, can run the task or reach its minimum."""
     job = Requirements(spec, (spec.tenant,), (spec.name,), download_bytes, upload_bytes)
-    obstacle = _find_lasting_obstacle(scheduler, job, cluster)
-    return [obstacle.description] if obstacle else []
+    infeasibility = _find_lasting_infeasibility(scheduler, job, cluster)
+    return [infeasibility.description] if infeasibility else []
 
 
-def find_merged_obstacle(
+def find_merged_infeasibility(
     scheduler: Scheduler,
     specs: Sequence[TaskSpec],
     download_bytes: int,
     upload_bytes: int,
     cluster: ClusterFleet | None = None,
-) -> Obstacle | None:
+) -> Infeasibility | None:
     """Like check_feasibility, for the job that merges specs[0] with the other specs."""
     if len(specs) == 1:
         return None
     tenants, names = tuple(x.tenant for x in specs), tuple(x.name for x in specs)
     job = Requirements(combine_specs(specs), tenants, names, download_bytes, upload_bytes)
-    if (obstacle := _find_lasting_obstacle(scheduler, job, cluster)) is None:
+    if (infeasibility := _find_lasting_infeasibility(scheduler, job, cluster)) is None:
         return None
     subject = f"merged with {', '.join(names[1:])}, it has the strictest keys of them all"
-    return Obstacle(obstacle.setting, f"{subject}: {obstacle.description}")
+    return Infeasibility(infeasibility.setting, f"{subject}: {infeasibility.description}")
 
 
-def _find_lasting_obstacle(
+def _find_lasting_infeasibility(
     scheduler: Scheduler, job: Requirements, cluster: ClusterFleet | None
-) -> Obstacle | None:
+) -> Infeasibility | None:
     fleet = scheduler.fleet
     recent = take_snapshot(fleet, cluster, include_offline=True, tolerance=SNAPSHOT_TOLERANCE)
     if _find_unmet_requirement(job, recent) is None:
         return None
-    # A single new box can remove an obstacle, so only a current snapshot may report one.
+    # A single new box can make the job feasible, so only a current snapshot may say otherwise.
     current = take_snapshot(fleet, cluster, include_offline=True, tolerance=0.0)
     scope = "" if cluster is None else f"in cell {scheduler.state.cell}, "
-    return find_obstacle(scheduler, job, current, includes_offline=True, census_scope=scope)
+    return find_infeasibility(scheduler, job, current, includes_offline=True, census_scope=scope)
 
 
-def find_obstacle(
+def find_infeasibility(
     scheduler: Scheduler,
     job: Requirements,
     fleet: FleetSnapshot,
     *,
     includes_offline: bool = False,
     census_scope: str = "",
-) -> Obstacle | None:
+) -> Infeasibility | None:
     """Return why no box of `fleet` can run the job, or too few for a round to publish.
 
     census_scope precedes the counts of unavailable boxes, which cover only the scheduler's cell.
@@ -84,27 +84,27 @@ def find_obstacle(
     counts = count_unavailable_boxes(scheduler, job)
     if includes_offline:
         del counts[OFFLINE]
-    obstacle = _find_unmet_requirement(job, fleet, has_unavailable_boxes=bool(counts))
-    assert obstacle is not None
+    infeasibility = _find_unmet_requirement(job, fleet, has_unavailable_boxes=bool(counts))
+    assert infeasibility is not None
     if not counts:
-        return obstacle
-    setting = obstacle.setting
+        return infeasibility
+    setting = infeasibility.setting
     eligible_count = fleet.count_boxes(job.compute_lease_rates(fleet)[0] > 0)
     would_suffice = eligible_count + counts.total() >= job.spec.min_updates
     if not setting or (setting == "min_updates" and would_suffice):
         setting = counts.most_common(1)[0][0].setting
     causes = describe_causes(counts, job.spec.dataset)
-    return Obstacle(setting, f"{obstacle.description}; {census_scope}{causes}")
+    return Infeasibility(setting, f"{infeasibility.description}; {census_scope}{causes}")
 
 
 def _find_unmet_requirement(
     job: Requirements, fleet: FleetSnapshot, *, has_unavailable_boxes: bool = False
-) -> Obstacle | None:
+) -> Infeasibility | None:
     """has_unavailable_boxes: some boxes declare the job's dataset, but cannot offer it now."""
     spec = job.spec
     box_count = fleet.count_boxes()
     if box_count == 0:
-        return Obstacle(
+        return Infeasibility(
             "", f"no box is connected; a round needs min_updates={spec.min_updates} boxes"
         )
     offering = job.find_offering_boxes(fleet)
@@ -114,7 +114,7 @@ def _find_unmet_requirement(
     if not large_enough.any():
         uplink = f" and uplink_mbps={spec.uplink_mbps:g}" if spec.uplink_mbps else ""
         max_compute_units = fleet.compute_units[offering].max()
-        return Obstacle(
+        return Infeasibility(
             "compute_units" if max_compute_units < spec.compute_units else "uplink_mbps",
             f"a lease needs compute_units={spec.compute_units:g}{uplink}, but the boxes with "
             f"dataset {spec.dataset!r} declare at most {max_compute_units:g} "
@@ -123,13 +123,13 @@ def _find_unmet_requirement(
     durations = np.where(large_enough, job.compute_durations(fleet, spec.min_work_fraction), np.inf)
     eligible_count = fleet.count_boxes(durations <= job.time_limit)
     if eligible_count == 0:
-        return Obstacle(
+        return Infeasibility(
             _find_slow_setting(job, durations.min()),
             f"the fastest box needs {durations.min():.0f} s to download, train and upload, but "
             f"(max_staleness + 1) * round_seconds is {job.time_limit:g} s",
         )
     if eligible_count < spec.min_updates and spec.max_versions != 0:
-        return Obstacle(
+        return Infeasibility(
             "min_updates",
             f"a round needs min_updates={spec.min_updates} boxes, but only {eligible_count} can "
             f"run the task: {fleet.count_boxes(offering)} of {box_count} offer it, "
@@ -138,7 +138,7 @@ def _find_unmet_requirement(
         )
     timely_count = fleet.count_boxes(large_enough & (durations <= (spec.abort_seconds or np.inf)))
     if timely_count < spec.min_updates and spec.max_versions != 0:
-        return Obstacle(
+        return Infeasibility(
             "abort_seconds",
             f"a round needs min_updates={spec.min_updates} boxes, but only {timely_count} can "
             f"finish within abort_seconds={spec.abort_seconds:g}; the fastest needs "
@@ -159,7 +159,7 @@ def _find_slow_setting(job: Requirements, lease_seconds: float) -> str:
 
 def _explain_missing_offer(
     job: Requirements, fleet: FleetSnapshot, *, has_unavailable_boxes: bool
-) -> Obstacle:
+) -> Infeasibility:
     spec = job.spec
     counts = np.bincount(fleet.group_indices, fleet.get_weights(), len(fleet.groups)).tolist()
     groups = [(group, count) for group, count in zip(fleet.groups, counts, strict=True) if count]
@@ -173,7 +173,7 @@ def _explain_missing_offer(
         )
     if dataset_count or not has_unavailable_boxes:
         offers = f"{dataset_count} offer dataset {spec.dataset!r} and {offers}"
-    return Obstacle(
+    return Infeasibility(
         "" if dataset_count or has_unavailable_boxes else "dataset",
         f"none of {fleet.count_boxes()} boxes offers the task to tenant {spec.tenant!r}: {offers}",
     )

@@ -27,7 +27,7 @@ LIGHT_REDUCER_BYTES = 50 * 10**6
 
 
 def assign_reducers(model_sizes: dict[str, int], worker_names: Collection[str]) -> dict[str, str]:
-    """Return each job's reducer: the first in its rank that has room.
+    """Return each job's reducer: the first in its rank that is under the limit.
 
     The rank also places a job's first uploads, so a light job's sums are made on its reducer. The
     result depends on nothing else, so a new leader leaves the subtotals where they are.
@@ -37,8 +37,8 @@ def assign_reducers(model_sizes: dict[str, int], worker_names: Collection[str]) 
     reducers = {}
     for job_name in sorted(model_sizes, key=lambda name: (-model_sizes[name], name)):
         ranked = rank_workers(job_name, worker_names)
-        names_with_room = (name for name in ranked if assigned_bytes[name] < max_bytes)
-        reducers[job_name] = next(names_with_room, ranked[0])
+        names_under_limit = (name for name in ranked if assigned_bytes[name] < max_bytes)
+        reducers[job_name] = next(names_under_limit, ranked[0])
         assigned_bytes[reducers[job_name]] += model_sizes[job_name]
     return reducers
 
@@ -131,8 +131,8 @@ class UploadRouter:
             if worker is None:
                 continue
             max_bytes = min(light_bytes, MIN_LOAD_SPOOL_FRACTION * worker.info.spool_bytes)
-            has_room = worker.reserved_bytes <= max_bytes or get_load(name) <= even_bytes
-            if (has_room or (must_stay_home and name == home_worker)) and can_take(name):
+            is_under_limit = worker.reserved_bytes <= max_bytes or get_load(name) <= even_bytes
+            if (is_under_limit or (must_stay_home and name == home_worker)) and can_take(name):
                 break
         else:
             candidates = filter(can_take, sorted(pool, key=get_load))

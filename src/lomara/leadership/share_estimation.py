@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from lomara.core.jobs.demand import is_waiting_for_members
 from lomara.core.rounds.sealing import MAX_ROUND_FACTOR
 from lomara.leadership.availability import FAILING
-from lomara.leadership.feasibility import SNAPSHOT_TOLERANCE, Obstacle, find_obstacle
+from lomara.leadership.feasibility import SNAPSHOT_TOLERANCE, Infeasibility, find_infeasibility
 from lomara.protocol.api import Outlook, ShareStatus
 from lomara.protocol.tasks import TaskSpec
 from lomara.protocol.work import WorkBounds
@@ -72,8 +72,8 @@ def forecast_outlook(
     if spec.max_staleness == 0:  # The forecast for any other task does not read them.
         demands = zip(specs, (job.supply for job in jobs), counts.tolist(), strict=False)
         others = [demand for demand in demands if demand[2] > 0]
-    obstacle = find_obstacle(scheduler, requirements, fleet)
-    return _create_outlook((spec, supply, float(counts[-1])), others, slot_count, obstacle)
+    infeasibility = find_infeasibility(scheduler, requirements, fleet)
+    return _create_outlook((spec, supply, float(counts[-1])), others, slot_count, infeasibility)
 
 
 def advise_work_bounds(spec: TaskSpec, outlook: Outlook | None) -> list[str]:
@@ -94,7 +94,7 @@ def advise_work_bounds(spec: TaskSpec, outlook: Outlook | None) -> list[str]:
 
 
 def get_outlook(
-    scheduler: Scheduler, job: JobState, status: ShareStatus, obstacle: Obstacle | None
+    scheduler: Scheduler, job: JobState, status: ShareStatus, infeasibility: Infeasibility | None
 ) -> Outlook:
     """Return the forecast for a running task, or what it has met if it lags."""
     if job.is_waiting and not is_waiting_for_members(job.job):
@@ -109,12 +109,12 @@ def get_outlook(
     # The limits apply to a merged job as a whole, and the task is entitled to its part.
     demand = (job.job.spec, job.supply, job.ledger.entitled_slot_count)
     slot_count = float(scheduler.planner.capacity[0])
-    outlook = _create_outlook(demand, others, slot_count, obstacle)
+    outlook = _create_outlook(demand, others, slot_count, infeasibility)
     outlook.entitled_slot_count = status.entitled_slot_count
     outlook.fleet_fraction = status.entitled_slot_count / max(slot_count, 1.0)
-    if is_waiting_for_members(job.job) and obstacle is None:
+    if is_waiting_for_members(job.job) and infeasibility is None:
         outlook.limiting_setting, outlook.expected_share = "merge_size", 0.0
-    elif obstacle is None and _lacks_working_boxes(job, status):
+    elif infeasibility is None and _lacks_working_boxes(job, status):
         outlook.limiting_setting, outlook.expected_share = (
             _find_failure_setting(scheduler, job),
             0.0,
@@ -123,7 +123,7 @@ def get_outlook(
         status.window_share is not None
         and job.lag_seconds > policy.FLOOR_LAG_SECONDS
         and job.can_publish
-        and obstacle is None
+        and infeasibility is None
     ):
         outlook.expected_share = min(status.window_share, 1.0)
         names = [name for name, _ in job.conflicts.most_common(MAX_CONFLICT_COUNT)]
@@ -191,7 +191,7 @@ def _get_duty(spec: TaskSpec, supply: Supply, slot_count: float) -> float:
 
 
 def _create_outlook(
-    demand: Demand, others: Sequence[Demand], slot_count: float, obstacle: Obstacle | None
+    demand: Demand, others: Sequence[Demand], slot_count: float, infeasibility: Infeasibility | None
 ) -> Outlook:
     """Forecast by declared values alone. `slot_count` is the online fleet's."""
     spec, supply, entitled = demand
@@ -212,6 +212,6 @@ def _create_outlook(
         share = min(1.0, shared, limit * duty / entitled)
         setting = "max_staleness" if shared < 1 else "max_leases" if share < 1 else setting
         conflicts = sorted(peaks) if shared < 1 else []
-    if obstacle is not None:
-        setting, share = obstacle.setting, 0.0
+    if infeasibility is not None:
+        setting, share = infeasibility.setting, 0.0
     return Outlook(entitled, entitled / max(slot_count, 1.0), share, setting, conflicts)

@@ -234,8 +234,8 @@ def _assign_idle_slots(
     for lease in sorted(candidates, key=attrgetter("end_time")):
         job = lease.job
         max_count = min(job.job.lease_limit, job.server_lease_count)
-        has_room = free_slot_counts[lease.box] >= lease.slot_count
-        if has_room and job.lease_count + counts[job] < max_count:
+        has_free_slots = free_slot_counts[lease.box] >= lease.slot_count
+        if has_free_slots and job.lease_count + counts[job] < max_count:
             free_slot_counts[lease.box] -= lease.slot_count
             counts[job] += step
             leases.append(lease)

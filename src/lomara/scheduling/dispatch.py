@@ -158,7 +158,7 @@ class Dispatcher:
         now: float,
     ) -> list[Work]:
         """Add offers by falling value to `packing`, or else to `challengers`. Return them all."""
-        name, offers, room = box.box.name, list[Work](), policy.MAX_CHALLENGER_COUNT
+        name, offers, challenger_budget = box.box.name, list[Work](), policy.MAX_CHALLENGER_COUNT
         # Once the box is full, an offer matters only if it can displace a lease.
         least = min(map(get_value, packing.works), default=math.inf)
         least = least if packing.slot_count or least < _FLOOR_VALUE else _FLOOR_VALUE
@@ -195,9 +195,9 @@ class Dispatcher:
                     values /= factors
                     factors = get_factors(box.group, packing.slot_count, packing.compute_units)
                     values *= factors
-            elif room and not _is_outbid(offer, packing):
+            elif challenger_budget and not _is_outbid(offer, packing):
                 challengers.append(offer)
-                if not (room := room - 1):
+                if not (challenger_budget := challenger_budget - 1):
                     least = math.inf
                     values *= self._compute_units <= packing.compute_units
 

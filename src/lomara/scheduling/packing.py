@@ -109,11 +109,11 @@ def can_wait(
 
     They must meet their deadlines even if their uploads take `margin` times as long.
     """
-    room, factor = box.capacity.max_suspended_leases, policy.ESTIMATE_TOLERANCE
+    max_suspended_count, factor = box.capacity.max_suspended_leases, policy.ESTIMATE_TOLERANCE
     if not empty.has_resources_for(works + waiting):
         return False
     # An early seal may revoke a suspended lease, which only a job without a lag can spare.
-    if len(waiting) > room or any(
+    if len(waiting) > max_suspended_count or any(
         w.job.may_seal_early and w.job.projected_lag > 0 for w in waiting
     ):
         return False

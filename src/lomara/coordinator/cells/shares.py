@@ -69,7 +69,7 @@ def _add_causes(descriptions: list[str]) -> str:
 
 
 def _replace_causes(reason: str, cell_causes: str, total_causes: str) -> str:
-    """An obstacle's description ends with its cell's causes, which total_causes include."""
+    """An infeasibility's description ends with its cell's causes, which total_causes include."""
     clauses, cell_clauses = reason.split("; "), cell_causes.split("; ")
     kept_clauses = [clause for clause in clauses if clause not in cell_clauses]
     if not cell_causes or kept_clauses == clauses:

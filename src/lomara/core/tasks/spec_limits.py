@@ -82,8 +82,10 @@ def check_merged_header(state: ClusterState, job: Job, spec: TaskSpec, info: Mod
     """Refuse a further member of `job` if workers could not read the model or optimizer state."""
     tasks = [state.tasks[name] for name in job.tasks]
     infos = [info, *(task.info for task in tasks)]
-    # A job that only evaluates has no optimizer state.
-    for optimizer in ("fedavg", *(_list_optimizers(tasks[0]) if spec.max_versions != 0 else ())):
+    optimizers = ["fedavg"]
+    if spec.max_versions != 0:  # A job that only evaluates has no optimizer state.
+        optimizers += _list_optimizers(tasks[0])
+    for optimizer in optimizers:
         _check_header_size(spec.name, infos, optimizer)
 
 

@@ -23,7 +23,11 @@ from lomara.core.tasks.frozen import get_frozen_blob_id
 from lomara.core.tasks.retention import get_retained_version
 from lomara.core.tasks.spec_limits import check_submission_limits
 from lomara.leadership.encoding_advice import advise_encoding
-from lomara.leadership.feasibility import Obstacle, check_feasibility, find_merged_obstacle
+from lomara.leadership.feasibility import (
+    Infeasibility,
+    check_feasibility,
+    find_merged_infeasibility,
+)
 from lomara.leadership.round_orders import MANIFEST_FORMAT_VERSION
 from lomara.leadership.share_estimation import advise_work_bounds, forecast_outlook
 from lomara.protocol import api
@@ -146,9 +150,9 @@ def list_storage_targets(call: Call) -> StorageTargets:
     )
 
 
-def _find_family_obstacle(
+def _find_family_infeasibility(
     call: Call, spec: TaskSpec, info: ModelInfo, model_bytes: int
-) -> Obstacle | None:
+) -> Infeasibility | None:
     """Return why no box can run the merged job that a new task is about to join."""
     state = call.state
     if spec.name in state.tasks or (job := find_joinable_job(state, spec)) is None:
@@ -156,7 +160,7 @@ def _find_family_obstacle(
     specs = [spec, *(state.tasks[name].spec for name in job.tasks)]
     infos = [info, *(state.tasks[name].info for name in job.tasks)]
     sizes = estimate_job_sizes(spec, infos, model_bytes)
-    return find_merged_obstacle(
+    return find_merged_infeasibility(
         call.controller.scheduler, specs, *sizes, call.controller.cells.cluster_fleet
     )
 
@@ -172,8 +176,12 @@ def review_new_task(
     check_stored_arrays(call.state, spec)
     warnings = list_site_warnings(call.state, spec)
     warnings += check_feasibility(scheduler, omit_unnamed_sites(call.state, spec), *sizes, cluster)
-    if obstacle := None if warnings else _find_family_obstacle(call, spec, info, model_bytes):
-        warnings.append(obstacle.description)
+    if (
+        infeasibility := None
+        if warnings
+        else _find_family_infeasibility(call, spec, info, model_bytes)
+    ):
+        warnings.append(infeasibility.description)
     warnings += list_withheld_metrics(call, spec)
     if spec.local_tensors and spec.max_versions == 0 and spec.state_from is None:
         warnings.append("without `state_from`, every box evaluates the initial local_tensors")
@@ -182,8 +190,8 @@ def review_new_task(
     outlook = None
     if not has_unnamed_sites(call.state, spec):
         outlook = forecast_outlook(scheduler, spec, *sizes, cluster)
-    if outlook and obstacle:
-        outlook = api.Outlook(0.0, 0.0, 0.0, obstacle.setting, [])
+    if outlook and infeasibility:
+        outlook = api.Outlook(0.0, 0.0, 0.0, infeasibility.setting, [])
     warnings += advise_work_bounds(spec, outlook)
     return warnings, hide_other_tenants(call, outlook)
 

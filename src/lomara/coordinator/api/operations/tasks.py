@@ -47,7 +47,7 @@ from lomara.core.tasks.spec_limits import (
     measure_job_settings,
 )
 from lomara.core.updates.limits import find_dominant_box
-from lomara.leadership.feasibility import check_feasibility, find_merged_obstacle
+from lomara.leadership.feasibility import check_feasibility, find_merged_infeasibility
 from lomara.protocol import api
 from lomara.protocol.error_advice import list_error_advice
 from lomara.protocol.errors import LomaraError
@@ -228,9 +228,9 @@ def update_task(call: Call) -> Change:
     warnings += check_feasibility(scheduler, checked_spec, *sizes, cluster)
     partners = (call.state.tasks[member] for member in job.tasks if member != name)
     specs = [checked_spec, *(_find_previous_spec(call, x, plan.from_version) for x in partners)]
-    obstacle = find_merged_obstacle(scheduler, specs, *sizes, cluster)
-    if obstacle and not warnings:
-        warnings.append(obstacle.description)
+    infeasibility = find_merged_infeasibility(scheduler, specs, *sizes, cluster)
+    if infeasibility and not warnings:
+        warnings.append(infeasibility.description)
     if request.changes.keys() & {"scalars", "best_metric", "sites", "evaluation_sites", "bundle"}:
         warnings += list_withheld_metrics(call, plan.spec)
     warnings += describe_misplaced_keys(
