@@ -1,7 +1,8 @@
 """Times the encodings of one large update on one core: `python benchmarks/update_codec.py`.
 
 Each row encodes a delta, and then checks and adds it as a worker does: alone, and as one of a sum
-of 16. The encodings alternate, and every result is compared with its delta.
+of 16. The last column is the complete check without an addition, which a gateway makes first. The
+encodings alternate, and every result is compared with its delta.
 """
 
 import argparse
@@ -56,10 +57,21 @@ def measure_milliseconds(function: Callable[[], object]) -> float:
     return 1000 * (time.process_time() - start_time)
 
 
-def check_update(update: Buffer, digest: str, layout: Layout, check: StreamCheck | None) -> None:
+def check_update(
+    update: Buffer,
+    digest: str,
+    layout: Layout,
+    check: StreamCheck | None,
+    checks_chunks: bool = False,
+) -> None:
     if check is not None:
         validate_quantized_update(
-            update, layout, check.quantization, 1, expected_digest=digest, checks_chunks=False
+            update,
+            layout,
+            check.quantization,
+            1,
+            expected_digest=digest,
+            checks_chunks=checks_chunks,
         )
         return
     scanner = UpdateScanner(layout, "native")
@@ -96,9 +108,10 @@ def measure_encoding(model: Buffer, delta: Array, bits: float | None) -> str:
     assert abs((mean * delta).sum(dtype=float) / energy - 1) < 0.02
     variance = np.square(mean - delta).sum(dtype=float) / energy
     add_ms = measure_milliseconds(lambda: add_terms(terms[:1], add=True))
+    gateway_ms = measure_milliseconds(lambda: check_update(update, digest, layout, check, True))
     return (
         f"{len(update) / 1e6:8.2f} {variance:8.3f} {encode_seconds:8.2f} "
-        f"{check_ms + add_ms:8.1f} {check_ms + sum_ms:8.1f}"
+        f"{check_ms + add_ms:8.1f} {check_ms + sum_ms:8.1f} {gateway_ms:8.1f}"
     )
 
 
@@ -109,7 +122,7 @@ def main() -> None:
     parser.add_argument("--deltas", nargs="+", default=["even", "normal", "uneven", "embedding"])
     parser.add_argument("--repeats", type=int, default=3)
     options = parser.parse_args()
-    columns = ("MB", "variance", "encode s", "alone ms", "in 16 ms")
+    columns = ("MB", "variance", "encode s", "alone ms", "in 16 ms", "check ms")
     print(f"{'delta':10} {'bits':>6}", *(f"{name:>8}" for name in columns))
     for kind in options.deltas:
         delta = create_delta(kind, options.parameters, np.random.default_rng())

@@ -114,6 +114,20 @@ def test_constant_levels_stay_within_the_expansion_limit(size, level):
     np.testing.assert_array_equal(decoded.to_array(), np.full(size, level))
 
 
+@pytest.mark.parametrize("magnitude", [1, 7, 15, 63, 127])
+@pytest.mark.parametrize("rare_levels", [[-2, 2], [-8, 8, -128, 127], [-128, 128, -MAX_LEVEL]])
+def test_rare_large_levels_follow_the_documented_format(magnitude, rare_levels):
+    levels = np.random.default_rng(0).integers(-magnitude, magnitude + 1, 1001)
+    levels[-len(rare_levels) :] = rare_levels
+    data = encode_levels(levels)
+    chunk = CHUNK_HEADER.pack(levels.size, 0) + ROUNDED_HEADER.pack(1, 0, 1.0) + data
+
+    deltas = decode_stream(STREAM_HEADER.pack(MAGIC, 1.0) + chunk, {"x": levels.astype("f4")})
+
+    np.testing.assert_array_equal(deltas["x"], levels)
+    np.testing.assert_array_equal(read_levels(data, 0, levels.size)[0].to_array(), levels)
+
+
 def test_threads_encode_and_decode_at_the_same_time():
     def count_errors(seed):
         levels = np.random.default_rng(seed).integers(-3, 4, CHUNK_SIZE)
@@ -261,9 +275,9 @@ def create_understated_frame():
     return frame[:2] + (4 * CHUNK_SIZE).to_bytes(4, "little") + frame[6:]
 
 
-def create_rounded_chunk(length, body=b"", code_count=0):
+def create_rounded_chunk(length, body=b"", code_count=0, digit_bits=0):
     header = CHUNK_HEADER.pack(length, 0) + ROUNDED_HEADER.pack(1, 0, 1.0)
-    return header + LEVELS_HEADER.pack(0, 1, code_count, len(body)) + body
+    return header + LEVELS_HEADER.pack(digit_bits, 1, code_count, len(body)) + body
 
 
 def create_exact_chunk(body):
@@ -283,6 +297,8 @@ def create_exact_chunk(body):
         (lambda: create_rounded_chunk(10, compress_frame(b"") + b"x"), "is empty"),
         (lambda: create_rounded_chunk(10, compress_frame(b"\0") + b"x", 1), "wrong size"),
         (lambda: create_rounded_chunk(10, compress_frame(b"\0") * 2, 1), "wrong size"),
+        (lambda: create_rounded_chunk(2, compress_frame(b"\x88\x09"), 0, 4), "exactly 2 extra"),
+        (lambda: create_rounded_chunk(2, compress_frame(b"\x11\0"), 1, 4), "out of range"),
         (lambda: create_rounded_chunk(1) * CHUNK_SIZE, "over 1 chunks"),
         (lambda: create_rounded_chunk(CHUNK_SIZE + 1), "expected 1 to"),
     ],

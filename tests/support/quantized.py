@@ -20,18 +20,20 @@ def _decompress_frame(frame: bytes) -> bytes:
 def _read_levels(file: io.BytesIO, count: int) -> np.ndarray:
     digit_bits, extra_size, code_count, size = _unpack_fields(file, "<BBII")
     symbols = io.BytesIO(_decompress_frame(file.read(size)) if size else b"")
-    levels = np.zeros(count)
-    if digit_bits:
-        packed = np.frombuffer(symbols.read(-(-count * digit_bits // 8)), np.uint8)
-        bits = np.unpackbits(packed).reshape(-1, digit_bits)[:count].astype(int)
-        levels += bits @ 2 ** np.arange(digit_bits)[::-1] - bits[:, 0] * 2**digit_bits
+    packed = np.frombuffer(symbols.read(-(-count * digit_bits // 8)), np.uint8)
     codes, extras = symbols.read(code_count), symbols.read()
     extra_count = len(extras) // extra_size
     extra_values = (
         int.from_bytes(extras[index::extra_count], "little", signed=True)
         for index in range(extra_count)
     )
-    index = 0
+    if digit_bits:
+        bits = np.unpackbits(packed).reshape(-1, digit_bits)[:count].astype(int)
+        levels = bits @ 2 ** np.arange(digit_bits)[::-1] - bits[:, 0] * 2**digit_bits
+        if extras:
+            levels[levels == -(2 ** (digit_bits - 1))] = list(extra_values)
+        return levels
+    levels, index = np.zeros(count), 0
     for code in codes:
         if code >= 240:
             index += 80 * (code - 239)

@@ -1,10 +1,11 @@
 """A lossless code for arrays of small integers, called levels. docs/protocol.md has the format.
 
-Every symbol is one byte, and a Huffman coder compresses the symbols.
-A level is the sum of two parts, either of which may be absent:
+Every symbol is one byte, and a Huffman coder compresses the symbols. An array has one of two forms:
 
 - packed: a signed digit of 2, 4 or 8 bits for every level, which vectorized arithmetic unpacks;
-- sparse: for each nonzero remainder, the gap since the previous one and its sign or its value.
+- sparse: for each nonzero level, the gap since the previous one and its sign.
+
+In both, an escape symbol stands for the next of the extra values, which follow.
 """
 
 import struct
@@ -28,8 +29,17 @@ MAX_LEVEL = 32767
 LEVELS_HEADER = struct.Struct("<BBII")
 
 _MIN_PACKED_DENSITY = 0.2
-# By the bits of a digit, the fraction of the levels that it may leave to the sparse part.
-_MAX_REMAINDER_FRACTIONS = {2: 0.01, 4: 0.025, 8: 1 / 3}
+# The bits of a digit, its largest magnitude, and the fraction of the levels that may exceed that.
+# A Huffman code has at most 11 bits, so many rare digits would lengthen those of the common ones.
+_PACKINGS = (
+    (2, 1, 0.02),
+    (4, 7, 0.04),
+    (8, 31, 0),  # It saves the decoder a search for escapes.
+    (8, 15, 0.01),
+    (8, 31, 0.01),
+    (8, 63, 0.01),
+    (8, 127, 1),
+)
 # A byte times such a factor has one digit at the top of each of its bytes, the highest one first.
 _SPREAD_FACTORS = {2: np.array(0x40100401, "<u4"), 4: np.array(0x1001, "<u2")}
 # A sparse code below _FIRST_SKIP_CODE is 3 * gap + kind. Each later one skips multiples of the
@@ -76,46 +86,50 @@ def encode_levels(levels: Array) -> bytes:
     """Encode a flat array of at most CHUNK_SIZE integer values, each within MAX_LEVEL of zero."""
     if levels.size > CHUNK_SIZE or not np.abs(levels).max(initial=0) <= MAX_LEVEL:
         raise ValueError(f"expected at most {CHUNK_SIZE} levels, each within {MAX_LEVEL} of zero")
-    remainders, packed = levels.astype(np.int16), b""
-    if digit_bits := _choose_digit_bits(remainders):
-        digits = _clip_digits(remainders, digit_bits)
-        remainders -= digits
-        packed = _pack_digits(digits, digit_bits)
-    codes, extras = _encode_sparse_part(remainders)
+    levels = levels.astype(np.int16)
+    if np.count_nonzero(levels) > _MIN_PACKED_DENSITY * levels.size:
+        digit_bits, symbols, extras = _encode_packed_levels(levels)
+    else:
+        digit_bits, (symbols, extras) = 0, _encode_sparse_levels(levels)
     extra_size = 1 if np.abs(extras).max(initial=0) <= np.iinfo(np.int8).max else 2
     # The low and the high bytes have different distributions, so each gets its own Huffman table.
     planes = extras.astype("<i2").view(np.uint8).reshape(-1, 2).T[:extra_size]
-    sections = [packed, codes, *(plane.tobytes() for plane in planes)]
+    sections = [symbols, *(plane.tobytes() for plane in planes)]
     min_size = -(-sum(map(len, sections)) // _MAX_SYMBOLS_PER_BYTE)
     body = compress_sections(sections, min_size) if min_size else b""
-    return LEVELS_HEADER.pack(digit_bits, extra_size, len(codes), len(body)) + body
+    return (
+        LEVELS_HEADER.pack(digit_bits, extra_size, 0 if digit_bits else len(symbols), len(body))
+        + body
+    )
 
 
-def _clip_digits(levels: Array, digit_bits: int) -> Array:
-    limit = 1 << (digit_bits - 1)
-    return levels.clip(-limit, limit - 1)
+def _encode_packed_levels(levels: Array) -> tuple[int, bytes, Array]:
+    """Return the bits of a digit, the packed digits, and the extra values."""
+    magnitudes = np.abs(levels)
+    digit_bits, max_digit = next(
+        (bits, limit)
+        for bits, limit, fraction in _PACKINGS
+        if np.count_nonzero(magnitudes > limit) <= fraction * levels.size
+    )
+    digits, extra_indices = levels.astype(np.int8), np.flatnonzero(magnitudes > max_digit)
+    digits[extra_indices] = _get_escape_digit(digit_bits)
+    return digit_bits, _pack_digits(digits, digit_bits), levels[extra_indices]
 
 
-def _choose_digit_bits(levels: Array) -> int:
-    """Return 0 if the sparse part alone has fewer symbols."""
-    if np.count_nonzero(levels) > _MIN_PACKED_DENSITY * levels.size:
-        for digit_bits, fraction in _MAX_REMAINDER_FRACTIONS.items():
-            remainder_count = np.count_nonzero(_clip_digits(levels, digit_bits) != levels)
-            if remainder_count <= fraction * levels.size:
-                return digit_bits
-    return 0
+def _get_escape_digit(digit_bits: int) -> int:
+    return -1 << (digit_bits - 1)
 
 
 def _pack_digits(digits: Array, digit_bits: int) -> bytes:
     symbols = np.zeros(-(-digits.size * digit_bits // 8), np.uint8)
-    fields = digits.astype(np.uint8) & (2**digit_bits - 1)
+    fields = digits.view(np.uint8) & (2**digit_bits - 1)
     for index in range(digit_count := 8 // digit_bits):
         column = fields[index::digit_count]
         symbols[: column.size] |= column * 2 ** (8 - digit_bits * (index + 1))
     return symbols.tobytes()
 
 
-def _encode_sparse_part(levels: Array) -> tuple[bytes, Array]:
+def _encode_sparse_levels(levels: Array) -> tuple[bytes, Array]:
     """Return the codes, and the values other than 1 and -1."""
     indices = np.flatnonzero(levels != 0)
     values = levels[indices]
@@ -155,24 +169,24 @@ def read_levels(
     """
     header = slice_stream(data, offset, LEVELS_HEADER.size)
     digit_bits, extra_size, code_count, body_size = LEVELS_HEADER.unpack(header)
-    if digit_bits not in (0, 2, 4, 8) or extra_size not in (1, 2) or code_count > length:
+    max_code_count = 0 if digit_bits else length
+    if digit_bits not in (0, 2, 4, 8) or extra_size not in (1, 2) or code_count > max_code_count:
         raise create_stream_error(f"{digit_bits=}, {extra_size=} or {code_count=} is out of range")
     body = slice_stream(data, offset + LEVELS_HEADER.size, body_size)
-    codes_start = -(-length * digit_bits // 8)
-    extras_start = codes_start + code_count
-    max_size = min(extras_start + extra_size * code_count, _MAX_SYMBOLS_PER_BYTE * body_size)
-    symbols = np.frombuffer(decompress_frame(body, max_size) if body_size else b"", np.uint8)
-    if symbols.size < extras_start:
-        raise create_stream_error(f"a chunk has {symbols.size} symbols; expected {extras_start}")
-    codes, extras = symbols[codes_start:extras_start], symbols[extras_start:]
-    indices, values = _decode_sparse_part(codes, extras, extra_size, length)
+    extras_start = -(-length * digit_bits // 8) + code_count
+    max_extra_count = length if digit_bits else code_count
+    max_size = min(extras_start + extra_size * max_extra_count, _MAX_SYMBOLS_PER_BYTE * body_size)
+    content = np.frombuffer(decompress_frame(body, max_size) if body_size else b"", np.uint8)
+    if content.size < extras_start:
+        raise create_stream_error(f"a chunk has {content.size} symbols; expected {extras_start}")
+    symbols, extras = content[:extras_start], content[extras_start:]
     end = offset + LEVELS_HEADER.size + body_size
     if not digit_bits:
-        return Levels(length, None, indices, values), end
+        return _decode_sparse_levels(symbols, extras, extra_size, length), end
     dense = np.empty(length, np.float32) if scratch is None else scratch[:length]
-    dense[:] = _unpack_digits(symbols[:codes_start], digit_bits)[:length]
-    if indices.size:
-        np.add.at(dense, indices, values)
+    dense[:] = digits = _unpack_digits(symbols, digit_bits)[:length]
+    if extras.size:
+        _insert_extra_values(dense, digits == _get_escape_digit(digit_bits), extras, extra_size)
     return Levels(length, dense, _NO_INDICES, _NO_VALUES), end
 
 
@@ -187,11 +201,20 @@ def _unpack_digits(symbols: Array, digit_bits: int) -> Array:
     return digits
 
 
-def _decode_sparse_part(
-    codes: Array, extras: Array, extra_size: int, length: int
-) -> tuple[Array, Array]:
-    if not (codes.size or extras.size):
-        return _NO_INDICES, _NO_VALUES
+def _insert_extra_values(values: Array, is_escape: Array, extras: Array, extra_size: int) -> None:
+    indices = is_escape.nonzero()[0]
+    if extras.size != extra_size * indices.size:
+        raise create_stream_error(f"a chunk lacks exactly {indices.size} extra values")
+    if extra_size == 1:
+        values[indices] = extras.view(np.int8).astype(np.float32)
+    else:
+        low_bytes, high_bytes = extras.reshape(2, -1)
+        values[indices] = high_bytes.view(np.int8) * np.float32(256) + low_bytes
+
+
+def _decode_sparse_levels(codes: Array, extras: Array, extra_size: int, length: int) -> Levels:
+    if not codes.size:
+        return Levels(length, None, _NO_INDICES, _NO_VALUES)
     gaps = codes // 3
     kinds = codes - gaps * 3
     advances = (gaps + 1).astype(np.intp)
@@ -199,16 +222,9 @@ def _decode_sparse_part(
     if (skips := (codes >= _FIRST_SKIP_CODE).nonzero()[0]).size:
         advances[skips] = _SKIP_ADVANCES[codes[skips]]
         kinds[skips] = values[skips] = 0
-    extra_indices = (kinds == _EXTRA).nonzero()[0]
-    if extras.size != extra_size * extra_indices.size:
-        raise create_stream_error(f"a chunk lacks exactly {extra_indices.size} extra values")
-    if extra_size == 1:
-        values[extra_indices] = extras.view(np.int8).astype(np.float32)
-    else:
-        low_bytes, high_bytes = extras.reshape(2, -1)
-        values[extra_indices] = high_bytes.view(np.int8) * np.float32(256) + low_bytes
+    _insert_extra_values(values, kinds == _EXTRA, extras, extra_size)
     advances[0] -= 1
     indices = np.add.accumulate(advances, out=advances)
     if indices[-1] >= length:
         raise create_stream_error(f"a level has index {indices[-1]}; the chunk has {length}")
-    return indices, values
+    return Levels(length, None, indices, values)
