@@ -178,6 +178,17 @@ def test_stream_fits_its_cap_and_its_noise_factor(name, bits):
         assert len(stream) == pytest.approx(quantization.expected_bytes, rel=0.125)
 
 
+@pytest.mark.parametrize("seed", range(5))
+def test_delta_of_a_few_rows_uses_its_rate(seed):
+    generator = np.random.default_rng(seed)
+    delta = generator.standard_normal((8000, 128), np.float32)
+    delta[generator.random(len(delta)) > 0.05] = 0
+
+    stream = create_quantizer(delta)[0].encode(0.25, generator=generator)
+
+    assert 8 * len(stream) / delta.size == pytest.approx(0.25, rel=0.14)
+
+
 @pytest.mark.parametrize("bits", [0.25, 1, 3, 6, 16])
 def test_documented_format_decodes_every_dtype(bits):
     generator = np.random.default_rng(2)

@@ -191,15 +191,22 @@ class Quantizer:
         max_level_bytes = min(_SIZE_TOLERANCE * target_bytes, max_bytes - overhead_bytes)
         target_bytes = min(target_bytes, max_level_bytes / math.sqrt(_SIZE_TOLERANCE))
         bit_count, noise_factor = 8 * target_bytes, compute_noise_factor(bits_per_parameter)
+        low_bit_count = low_bytes = 0.0  # Of an attempt that left too much of the target unused.
+        damping = 1.0
         for attempt in range(_MAX_ATTEMPT_COUNT):
             plans = self._allocator.plan_chunks(bit_count)
             size = self._write_chunks(output, plans, noise_factor, generator)
             level_bytes = max(size - overhead_bytes, 1)
             # Clustered values take fewer bits than their histogram predicts.
-            is_wasteful = attempt == 0 and _SIZE_TOLERANCE * level_bytes < target_bytes
-            if level_bytes <= max_level_bytes and not is_wasteful:
+            if attempt == 0 and _SIZE_TOLERANCE * level_bytes < target_bytes:
+                low_bit_count, low_bytes = bit_count, level_bytes
+                bit_count *= min(target_bytes / level_bytes, 2.0)
+            elif level_bytes <= max_level_bytes:
                 return
-            bit_count *= min(target_bytes / level_bytes, 2.0) * 0.9**attempt
+            else:
+                fraction = damping * (target_bytes - low_bytes) / (level_bytes - low_bytes)
+                bit_count = low_bit_count + fraction * (bit_count - low_bit_count)
+                damping *= 0.9
         if size > max_bytes:
             raise LomaraError("too_large", f"no quantized stream fits {max_bytes=}")
 
