@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import logging
 import time
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
 import msgspec
 
@@ -121,6 +121,7 @@ class GatewaySumWriter(SumWriter):
         self._threads = DiskThreads("held", _DISK_THREAD_COUNT)
         self._has_deadlines = asyncio.Event()
         self._held_lease_ids: set[str] = set()
+        self._box_lease_ids: dict[str, set[str]] = {}  # Those in `_members`, by box.
         self._reservations: dict[str, tuple[link.ReserveMembers, _ReservationReply]] = {}
         context.is_update_held = self._held_lease_ids.__contains__
 
@@ -154,13 +155,26 @@ class GatewaySumWriter(SumWriter):
         except OSError as error:
             logger.warning("cannot save an update, which a restart would lose: %s", error)
         await self._has_deadlines.wait()
-        answer = await super().commit_update(ticket, layout, slot, digest, update)
+        with self._index_by_box(lease_id):
+            answer = await super().commit_update(ticket, layout, slot, digest, update)
         self._held_lease_ids.discard(lease_id)
         with contextlib.suppress(OSError):
             await self._threads.run(self._held.delete_update, lease_id)
         with contextlib.suppress(OSError):
             await self._release_group(lease_id, is_acknowledged=isinstance(answer, Receipt))
         return answer
+
+    @contextlib.contextmanager
+    def _index_by_box(self, lease_id: str) -> Iterator[None]:
+        box = parse_lease_id(lease_id)[0]
+        lease_ids = self._box_lease_ids.setdefault(box, set())
+        lease_ids.add(lease_id)
+        try:
+            yield
+        finally:
+            lease_ids.discard(lease_id)
+            if not lease_ids:
+                self._box_lease_ids.pop(box, None)
 
     def list_comparable_leases(self, ticket: Ticket, excess: NormExcess) -> tuple[str, ...]:
         """Without the rejected box they may be too few for a sum, which would report their norm."""
@@ -208,12 +222,10 @@ class GatewaySumWriter(SumWriter):
         With a lossy encoding it waits for their answers, and a held update's Resolve is withheld.
         """
         terms, boxes = order.terms, {parse_lease_id(item.lease)[0] for item in order.leases}
-        for ticket in [member.ticket for member in self._members.values()]:
-            if (
-                ticket.base_version < terms.base_versions[0]
-                and (ticket.job, ticket.task_ids) == (terms.job, terms.task_ids)
-                and parse_lease_id(ticket.lease)[0] in boxes
-            ):
+        lease_ids = [x for box in boxes for x in self._box_lease_ids.get(box, ())]
+        for ticket in [self._members[x].ticket for x in lease_ids if x in self._members]:
+            is_same_job = (ticket.job, ticket.task_ids) == (terms.job, terms.task_ids)
+            if is_same_job and ticket.base_version < terms.base_versions[0]:
                 self.withdraw_update(ticket.lease)
 
     def record_reservation(self, order: link.MembersReserved) -> None:
