@@ -17,6 +17,7 @@ from lomara.protocol.tensors import serialize_tensors
 from lomara.protocol.values import BYTES_PER_MEGABIT
 from lomara.simulation.faults.gateways import GatewayPlan
 from lomara.storage.checkpoints import INDEX_FILE_NAME, read_index
+from lomara.storage.upload_log import LOG_FILE_NAME, UploadLog
 
 pytestmark = pytest.mark.slow
 
@@ -69,12 +70,12 @@ async def start_two_boxes(stack, cluster, host):
     return client, box
 
 
-async def assert_update_is_published(client, host):
+async def assert_update_is_published(client, host, expected=WEIGHT):
     await wait_until(lambda: host.answers or set(host.outcomes) - {"uploaded"}, timeout=120)
     assert host.answers[:1] == [Receipt(host.grants[0].lease)]
     await wait_until(lambda: client.get_task("task").latest.number == 1, timeout=120)
     published = client.pull_model("task", 1).to_numpy()["weight"]
-    np.testing.assert_allclose(published, WEIGHT, rtol=3e-7)  # A mean of three has a rounding.
+    np.testing.assert_allclose(published, expected, rtol=3e-7)  # A mean of three has a rounding.
 
 
 @pytest.mark.parametrize("fault", ["kill", "stop", "power_loss", "gateway"])
@@ -108,6 +109,38 @@ async def test_upload_resumes_at_the_offset_that_survived(start_cluster, resumed
         await assert_update_is_published(client, host)
         assert min_offset <= resumed_offsets[-1] <= max_offset
         await wait_until(lambda: not list_checkpoints(directory))
+
+
+@pytest.mark.parametrize("fault", ["kill", "stop"])
+async def test_small_upload_resumes_from_the_log(start_cluster, resumed_offsets, fault):
+    weight = WEIGHT[:25_000]
+    update, model = (serialize_tensors({"weight": x}) for x in (weight, np.zeros_like(weight)))
+    injector, host = start_cluster(), HeldHost(update)
+    host.may_upload.set()
+
+    def count_logged_bytes():
+        logs = [UploadLog(x.parent, None) for x in directory.glob(f"spool/*/{LOG_FILE_NAME}")]
+        return sum(len(x.content) for log in logs for x in log.read_uploads().values())
+
+    async with contextlib.AsyncExitStack() as stack:
+        client = stack.enter_context(injector.cluster.create_client())
+        mbps = len(update) / BYTES_PER_MEGABIT / UPLOAD_SECONDS
+        box = await start_box(stack, injector.cluster, "sim-0", mbps, host)
+        await box.connected.wait()
+        submit_task(client, model, min_updates=1, target_updates=1, max_versions=1)
+        await wait_until(lambda: host.grants)
+        node = find_upload_node(injector.cluster, host)
+        groups = injector.get_groups(node)
+        directory = groups.get_node_directory(node)
+        await wait_until(lambda: count_logged_bytes() > 0.7 * len(update), timeout=90)
+
+        await asyncio.to_thread(groups.stop_nodes if fault == "stop" else groups.kill_nodes, [node])
+        expected_offset = count_logged_bytes()
+        groups.start_node(node)
+
+        await assert_update_is_published(client, host, weight)
+        assert resumed_offsets[-1] == expected_offset
+        await wait_until(lambda: not list(directory.glob(f"spool/*/{LOG_FILE_NAME}")))
 
 
 async def test_complete_upload_is_not_sent_again_after_a_restart(start_cluster, resumed_offsets):

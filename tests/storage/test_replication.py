@@ -340,7 +340,7 @@ async def test_spool_uses_memory_then_reused_files_then_refuses(
             await slot.receive(connection, consumed.extend)
             assert consumed == content
         for slot, content in zip(slots, contents, strict=True):
-            assert bytes(slot.map_data()) == bytes(slot.map_data(is_sparse=True)) == content
+            assert bytes(slot.map_data()) == content
             slot.save(saved_path := tmp_path / "saved")
             assert saved_path.read_bytes() == content
             saved_path.unlink()

@@ -4,7 +4,6 @@ An upload with a checkpoint has a file in any case, which the next process takes
 ones in memory share a log instead.
 """
 
-import asyncio
 import contextlib
 import errno
 import logging
@@ -13,10 +12,9 @@ import os
 import time
 from abc import ABC, abstractmethod
 from collections import defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from itertools import count
 from pathlib import Path
-from typing import TypeVar
 
 from lomara.protocol.health import WorkerHealth
 from lomara.runtime.concurrency import BackgroundTasks
@@ -60,8 +58,6 @@ MIN_SLOW_WRITE_SECONDS = 3.0
 _ROUNDING_FACTOR = 17 / 16
 _MAP_POPULATE: int = getattr(mmap, "MAP_POPULATE", 0)
 
-_Result = TypeVar("_Result")
-
 
 class Slot(ABC):
     """The space of one upload."""
@@ -89,19 +85,12 @@ class Slot(ABC):
         """
 
     @abstractmethod
-    def map_data(self, *, is_sparse: bool = False) -> memoryview:
-        """Return the complete upload. For a file this blocks, and takes memory while it is held.
-
-        is_sparse says that the caller reads only a small part of it.
-        """
+    def map_data(self) -> memoryview:
+        """Return the complete upload. For a file this blocks, and takes memory while held."""
 
     async def load_data(self) -> memoryview:
         """Like map_data, without blocking. A stalled disk raises TimeoutError."""
         return self.map_data()
-
-    async def read_sparsely(self, function: Callable[[memoryview], _Result]) -> _Result:
-        """Return function(data) from a thread. It may read only a small part of the data."""
-        return await asyncio.to_thread(function, self.map_data())
 
     @abstractmethod
     def save(self, path: Path) -> None:
@@ -421,7 +410,7 @@ class _MemorySlot(Slot):
     async def receive(self, connection: Connection, consume: Consumer) -> None:
         await self._fill_buffer(connection, self._data[self.received_bytes :], consume)
 
-    def map_data(self, *, is_sparse: bool = False) -> memoryview:
+    def map_data(self) -> memoryview:
         return self._data
 
     def save(self, path: Path) -> None:
@@ -490,23 +479,20 @@ class _FileSlot(Slot):
                     raise
                 await self.store_chunk(buffer[: self.received_bytes - offset], offset)
 
-    def map_data(self, *, is_sparse: bool = False) -> memoryview:
+    def map_data(self) -> memoryview:
         with self._path.open("rb", buffering=0) as file:
             if os.fstat(file.fileno()).st_size < self.size:
                 raise SpoolError(errno.EIO, "the spool file is truncated")
-            if self._is_direct and not is_sparse:
+            if self._is_direct:
                 data = self._spool._buffers.allocate(self.size)
                 transfer_directly(os.preadv, file.fileno(), data, 0)
                 return data
             start_disk_step(self.size)
-            flags = mmap.MAP_SHARED | (0 if is_sparse else _MAP_POPULATE)
+            flags = mmap.MAP_SHARED | _MAP_POPULATE
             return memoryview(mmap.mmap(file.fileno(), self.size, flags, mmap.PROT_READ))
 
     async def load_data(self) -> memoryview:
         return await self._spool._threads.run(self.map_data)
-
-    async def read_sparsely(self, function: Callable[[memoryview], _Result]) -> _Result:
-        return await self._spool._threads.run(lambda: function(self.map_data(is_sparse=True)))
 
     def save(self, path: Path) -> None:
         os.link(self._path, path)
