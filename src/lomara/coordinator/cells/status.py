@@ -53,12 +53,12 @@ def add_cell_statuses(
         if cell.leader is None:
             status.advice.append(
                 f"Cell {cell.number} has no leader that answers, so the counts omit it. If it has "
-                "a site, no round is published. See the coordinators' logs."
+                "ever had a site, no round is published. See the coordinators' logs."
             )
         elif not cell.is_linked:
             status.advice.append(
                 f"The leader of cell {cell.number}, {cell.leader}, has no link to that of the "
-                f"root, {status.leader}. If it has a site, no round is published."
+                f"root, {status.leader}. If it has ever had a site, no round is published."
             )
 
 
