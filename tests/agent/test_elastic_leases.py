@@ -94,6 +94,21 @@ async def test_task_without_max_work_fraction_divides_only_by_measured_work(
     assert release.work_fraction == reported_fraction
 
 
+async def test_work_in_a_subprocess_is_measured(worker, tmp_path):
+    cases = [
+        ({"function": "iterate"}, (20, 60, 3.0)),
+        ({"function": "iterate", "break_step": 40}, (20, 40, 2.0)),
+        ({"function": "read_fraction"}, (20, 60, 3.0)),
+        ({"function": "ignore_fraction"}, (20, 20, 1.0)),
+    ]
+    async with run_site(worker, write_policy(tmp_path, "elastic_trainers:train_in_subprocess")):
+        for index, (config, expected) in enumerate(cases, 1):
+            fields = {"work_fraction": 3.0, "configs": [config], "work_bounds": BOUNDS}
+            await run_lease(worker, f"box:{index}", **fields)
+
+            assert get_sent_values(worker, f"box:{index}") == expected
+
+
 async def test_lease_without_bounds_sends_its_plain_delta_and_no_new_field(worker, tmp_path):
     async with run_site(worker, write_policy(tmp_path, "elastic_trainers:iterate")):
         await run_lease(worker, "box:1", work_fraction=0.5)

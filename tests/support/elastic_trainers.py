@@ -1,7 +1,9 @@
 """Trainers whose usual work is 20 steps, each of which adds 1 to every tensor."""
 
 import logging
+import multiprocessing
 import time
+from concurrent.futures import ProcessPoolExecutor
 
 from lomara.trainer import MergedResult, Model, TaskContext, TrainResult
 
@@ -44,6 +46,12 @@ def report_fraction(model: Model, context: TaskContext) -> TrainResult:
     result = add_steps(model, context.config["step_count"])
     result.work_fraction = context.config["step_count"] / USUAL_STEP_COUNT
     return result
+
+
+def train_in_subprocess(model: Model, context: TaskContext) -> TrainResult:
+    """Call the function that the config names, as torch.multiprocessing.spawn does."""
+    with ProcessPoolExecutor(1, multiprocessing.get_context("fork")) as executor:
+        return executor.submit(globals()[context.config["function"]], dict(model), context).result()
 
 
 class Merged:

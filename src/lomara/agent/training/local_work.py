@@ -1,15 +1,18 @@
 """The local work of an elastic lease: how much its trainer is to do, and how much it did.
 
 The agent keeps the present limit in a file of the lease's directory, which the trainer's process
-reads between steps. The monotonic clock is common to both processes.
+reads between steps. The monotonic clock is common to both processes. A subprocess of the trainer
+has its own copy of the meter, and returns its counts through another file there.
 """
 
+import contextlib
 import dataclasses
 import math
 import operator
 import os
 import struct
 import time
+import uuid
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any, SupportsFloat
@@ -20,6 +23,7 @@ from lomara.trainer import TaskContext, count_steps
 
 LIMIT_FILE_NAME = "work-limit"
 _LIMIT_FORMAT = struct.Struct("dd")
+_COUNTS_FORMAT = struct.Struct("qqq")
 _POLL_SECONDS = 0.01
 # A smaller report is an error of the trainer, since its delta would be divided by it.
 _MIN_REPORTED_FRACTION = 1e-6
@@ -51,7 +55,9 @@ class WorkMeter:
         self._limit_path = directory / LIMIT_FILE_NAME
         self._step_count = self._nominal_count = 0
         self._open_loop_count = 0  # The loops that the trainer has left before their end.
-        self.is_fraction_read = False
+        self._is_fraction_read = False
+        self._process_id = os.getpid()
+        self._counts_path = directory / f"work-counts-{uuid.uuid4().hex}"
 
     @property
     def is_adjustable(self) -> bool:
@@ -66,10 +72,35 @@ class WorkMeter:
             steps = self._iterate_to_limit(nominal_count)
         else:  # The members share one divisor, so they must do equal work.
             steps = iter(range(self._count_steps(nominal_count, self._granted_fraction)))
-        for step in steps:
-            yield step
-            self._step_count += 1
-        self._open_loop_count -= 1
+        try:
+            for step in steps:
+                yield step
+                self._step_count += 1
+            self._open_loop_count -= 1
+        finally:
+            self._save_subprocess_counts()
+
+    def record_fraction_read(self) -> None:
+        if not self._is_fraction_read:
+            self._is_fraction_read = True
+            self._save_subprocess_counts()
+
+    def _save_subprocess_counts(self) -> None:
+        if os.getpid() == self._process_id:
+            return
+        counts = self._nominal_count, self._step_count, self._open_loop_count
+        # A persistent worker can outlive the lease's directory.
+        with contextlib.suppress(FileNotFoundError), self._counts_path.open("ab") as file:
+            file.write(_COUNTS_FORMAT.pack(*counts))
+
+    def _load_subprocess_counts(self) -> None:
+        """Parallel subprocesses share their steps, so the largest counts stand for all."""
+        with contextlib.suppress(FileNotFoundError):
+            counts = max(_COUNTS_FORMAT.iter_unpack(self._counts_path.read_bytes()), default=None)
+            self._counts_path.unlink()
+            self._is_fraction_read = True
+            if counts and not self._nominal_count:
+                self._nominal_count, self._step_count, self._open_loop_count = counts
 
     def _count_steps(self, nominal_count: int, work_fraction: float) -> int:
         min_count = math.ceil(round(nominal_count * self._bounds.min_fraction, 9))
@@ -101,6 +132,7 @@ class WorkMeter:
 
         reported_fraction is the result's, in units of the usual steps.
         """
+        self._load_subprocess_counts()
         if reported_fraction is not None:
             fraction = float(reported_fraction) * self._member_count
             if not _MIN_REPORTED_FRACTION <= fraction < math.inf:
@@ -109,7 +141,7 @@ class WorkMeter:
             fraction = self._step_count / self._nominal_count
             if self._open_loop_count:  # A nominal lease would have left the loop there too.
                 fraction = max(fraction, 1.0)
-        elif not self.is_fraction_read:
+        elif not self._is_fraction_read:
             fraction = 1.0
         elif self._bounds.max_fraction > 1:
             fraction = self._granted_fraction
@@ -125,7 +157,7 @@ class _MeteredContext(TaskContext):
 
     def __getattribute__(self, name: str) -> Any:
         if name == "work_fraction" and self._meter is not None:
-            self._meter.is_fraction_read = True
+            self._meter.record_fraction_read()
         return super().__getattribute__(name)
 
     def __repr__(self) -> str:
