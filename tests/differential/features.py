@@ -206,6 +206,14 @@ FACTORS = {
         "inline": Feature(lambda record: bool(record.inline_upload_count or record.gateway_sums)),
         "requests": Feature(lambda record: not record.inline_upload_count, declares_inline=False),
     },
+    "resources": {
+        "unreserved": Feature(lambda record: record.device_counts == {0}),
+        "reserved": Feature(
+            lambda record: record.device_counts == {1},
+            keys={"memory_mb": 400, "gpus": 1},
+            capacity={"memory_mb": 800, "gpus": [3, 5]},
+        ),
+    },
     "sample_limit": {
         "uncapped": Feature(require_effect("max_sample_count", 50)),
         "capped": Feature(require_effect("max_sample_count", 1000), keys={"max_sample_count": 50}),

@@ -40,6 +40,7 @@ class RunRecord:
     gateway_sums: list[set[str]]  # The boxes of each, from the gateways' egress logs.
     site_cells: dict[str, int]  # At the end.
     inline_upload_count: int  # On the live workers of the cluster's own nodes.
+    device_counts: set[int]  # The numbers of GPUs that the training leases had.
 
     # By box: the received and the trained value of the local tensor in each lease, in order.
     local_values: dict[str, list[tuple[str, list[float], list[float]]]] = field(

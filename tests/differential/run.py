@@ -12,7 +12,7 @@ from pathlib import Path
 import msgspec
 from support.agents import run_agent
 from support.gateways import Gateway
-from support.policies import write_policy
+from support.policies import CAPACITY, write_policy
 from support.waiting import wait_until
 
 from differential.record import Json, RunRecord, TaskRecord, VersionRecord
@@ -51,6 +51,7 @@ class Case:
     has_local_tensors: bool = False  # Unless its tasks are merged, which refuses them.
     fork_version: int | None = None  # Of the first task, which is forked once it has finished.
     declares_inline: bool = True
+    capacity: Json = field(default_factory=dict)  # Further keys of each box's policy.
     node_count: int = 3
     cell_count: int = 1
     gateway_policies: dict[str, Json] = field(default_factory=dict)  # By site.
@@ -105,7 +106,7 @@ def run_case(case: Case, directory: Path) -> RunRecord:
         for site, boxes in sites.items():
             token = client.admin.create_site_token(site).token
             for box in boxes:
-                path = _write_box_policy(directory / box, marker_directory)
+                path = _write_box_policy(directory / box, marker_directory, case.capacity)
                 stack.enter_context(run_agent(path, token, declares_inline=case.declares_inline))
         box_count = sum(map(len, sites.values()))
         wait_until(lambda: client.get_status().online_box_count == box_count)
@@ -128,15 +129,17 @@ def run_case(case: Case, directory: Path) -> RunRecord:
                 for path in marker_directory.glob("local-*")
             },
             inline_upload_count=_count_inline_uploads(client),
+            device_counts={int(path.suffix[1:]) for path in marker_directory.glob("devices.*")},
         )
 
 
-def _write_box_policy(directory: Path, marker_directory: Path) -> Path:
+def _write_box_policy(directory: Path, marker_directory: Path, capacity: Json) -> Path:
     trainer = {"entry": "differential.trainer", "directory": str(Path(__file__).parents[1])}
     return write_policy(
         directory,
         options={"box": directory.name, "marker_directory": str(marker_directory)},
         trainers={"trainer": trainer},
+        capacity=CAPACITY | capacity,
         scalars=(*SCALAR_NAMES, "timings"),
         arrays={"shapes": ARRAY_SHAPES},
     )

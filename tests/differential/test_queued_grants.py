@@ -1,11 +1,9 @@
 """Queued grants exclude target_updates and merging, so they cannot be a factor of the pairs."""
 
 import json
-from functools import partial
 from itertools import product
 
 import pytest
-from support.policies import write_policy
 
 from differential import run
 from differential.comparison import list_differences
@@ -13,7 +11,7 @@ from differential.features import create_case, list_absent_features
 from differential.trainer import get_marker_path
 from differential.workload import BOX_NAMES, SITES
 
-ONE_SLOT = {"slot_count": 1, "compute_units": 1, "uplink_mbps": 900, "downlink_mbps": 900}
+ONE_SLOT = {"slot_count": 1, "compute_units": 1}
 ROWS = [
     {"encoding": "int8", "optimizer": "fedavgm", "work": "elastic", "failover": "failover"},
     {"encoding": "native", "gateways": "min_sum_size", "cells": "two_cells"},
@@ -30,10 +28,10 @@ def list_queued_leases(directory) -> set[str]:
 @pytest.mark.parametrize("levels", ROWS, ids=lambda levels: "-".join(levels.values()))
 def test_versions_of_queued_leases_equal_the_reference(levels, tmp_path, monkeypatch):
     monkeypatch.setenv("LOMARA_LOG_LEVEL", "DEBUG")
-    monkeypatch.setattr(run, "write_policy", partial(write_policy, capacity=ONE_SLOT))
     case = create_case(
         levels, ROWS.index(levels), task_names=("first", "second", "third"), version_count=6
     )
+    case.capacity = ONE_SLOT
     case.keys |= {"target_updates": None, "max_staleness": 8, "round_seconds": 1}
     case.keys |= {"train_seconds": 0.05}  # So a successor is granted with its predecessor.
 

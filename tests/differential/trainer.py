@@ -37,6 +37,7 @@ def train(model: Model, context: TaskContext) -> TrainResult:
     site = box.partition("-")[0]
     directory = Path(context.data_options["marker_directory"])
     (directory / f"{box}.{version}").touch()
+    (directory / f"devices.{len(context.devices)}").touch()
     while not get_marker_path(directory, context.task, site, version).exists():
         time.sleep(0.01)
     key = (context.config["seed"], context.task, box)

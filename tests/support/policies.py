@@ -7,6 +7,7 @@ import tomli_w
 
 # Stands for patient data: it is the content of every test dataset.
 MARKER = "PATIENT-7f3a9c51e2"
+CAPACITY = {"slot_count": 2, "compute_units": 2, "uplink_mbps": 900, "downlink_mbps": 900}
 
 
 def write_policy(
@@ -16,7 +17,7 @@ def write_policy(
     (directory / "samples.txt").write_text(MARKER)
     policy = {
         "tenants": "all",
-        "capacity": {"slot_count": 2, "compute_units": 2, "uplink_mbps": 900, "downlink_mbps": 900},
+        "capacity": CAPACITY,
         "datasets": {"data": {"path": "samples.txt", "options": options or {}}},
         "trainers": {"trainer": {"entry": entry, "directory": str(Path(__file__).parent)}},
         **keys,
