@@ -99,8 +99,9 @@ The rate allocation estimated a bin's variance from 8 evenly spaced points, all 
 exact at that step, and had errors of up to 0.01 at 16 bits, where a large one had 0.0005. A step under half of a bin now counts with `step ** 2 / 6`,
 and tensors of 1 to 10 values have at most 0.0002.
 
-## Decoding speed
+## Decoding speed, with DEFLATE
 
+This section describes `72a84853`.
 The target was half of `native`'s time for 50M parameters. `native` takes 26 to 44 ms on the worker's real path, not the 62 ms that the target assumed, so that is about 15 ms.
 
 | Step at 0.25 bit, normal values | ms |
@@ -116,6 +117,73 @@ So the roofline of NumPy and zlib is about 15 ms in a large sum, before any per-
   discards that sum, and one pass finds all such streams. Gateways still check first, because they reserve a sum's members.
 - ISA-L inflates in 5.4 ms, which did not justify a dependency on every box.
 - A compiled kernel with its own Huffman decoder could meet the target. It would be the project's first compiled code. It matters most at 4 bits, where an update takes 300 ms.
+
+## Decoding speed, with Zstandard
+
+The rounding stayed as it was, so that the quality results hold, and only the lossless code changed. All times are ms for 50M parameters.
+
+### The roofline
+
+Each library call alone, in the CPU cache, for normal values. `native` takes 25 alone and 22 in a sum of 16, so the target is 12 and 11.
+
+| Step | 0.25 bit: 7M levels | 1 bit: 50M | 4 bits: 50M |
+| --- | --- | --- | --- |
+| Huffman decoding | 3 | 10 | 30 |
+| Unpack to int8 | 1 | 4 | 0 |
+| Cast to float32, `sdot` for the norm | 1 | 9 | 9 |
+| `saxpy` | 4 | 5 | 5 |
+| Total | 9 | 28 | 44 |
+
+An update that is added alone also waits about 5 for the sum's memory. Without a stride, the three float32 passes alone exceed the target, so only a fused kernel could meet it at 1 bit or more.
+
+### Options
+
+| Huffman decoder, on the same symbols | 0.25 bit | 1 bit | 4 bits |
+| --- | --- | --- | --- |
+| zlib | 11 | 58 | 200 |
+| ISA-L | 5.5 | 25 | 87 |
+| libdeflate | 6.7 | 28 | 130 |
+| `backports.zstd`, which creates a context for each frame | 5.7 | 12 | 41 |
+| **`zstandard`, with one context a thread** | 3.1 | 10 | 36 |
+
+Each row below adds to the one before. They are the best of four sums of 16, with 12.5M parameters and scaled, on a busy machine.
+
+| Change | 0.25 bit | 1 bit | 2 bits | 4 bits | Outcome |
+| --- | --- | --- | --- | --- | --- |
+| None | 28 | 126 | 192 | 267 | |
+| Byte arithmetic instead of table lookups, one shared buffer, and `saxpy` | 21 | 78 | 109 | 198 | Kept, but for its planar digits |
+| Bit fields instead of planar digits | 17 | 70 | 109 | 194 | Kept |
+| Zstandard | 15 | 37 | 38 | 53 | Kept |
+| An escape digit instead of sparse remainders | 11 | 40 | 37 | 52 | Kept for its size; 0.25 bit has no escapes, so that gain is noise |
+
+- **The first row's three changes, each in isolation.** A table lookup of 2 to 5 floats takes 34 to 55, against 10 for unpacking and casting. `saxpy` takes 3.6 at a stride of 7, against 5.5 for NumPy's
+  addition alone. The shared buffer took the page faults of the 1 bit runs from 49,444 to 5.
+- **Planar digits** put consecutive levels into consecutive bytes, so that vectorized division unpacks any radix. A byte then no longer captures what neighbours share, and uneven rows were 1.4% larger at 2 bits.
+  Bit fields keep the neighbours together: one multiplication spreads a byte over a word, and one arithmetic shift extends the signs.
+- **Zstandard's codes have at most 11 bits.** With 200 distinct digits, the rare ones made a chunk 5.2% larger than with DEFLATE. Moving them to the sparse part left 4.6%, because each then paid for a gap code. An escape
+  digit needs none, and gave 0.1%. Finding the escapes costs 7, so a chunk whose levels are all under 32 avoids them in 8-bit digits.
+- **Matches cannot be turned off** through the bindings, only made rare. They cost 12% on 4-bit digits of low entropy, which the choice of width avoids, and save 24% on rows of zeros. A frame can then exceed the
+  expansion limit that bounds the decoder's time, so the encoder pads it.
+- **Not kept:** a buffer aligned to 64 bytes took the float32 passes from 15.3 to 14.5, and quarter chunks to 14.2.
+- **The retry of the encoder had a bug.** A delta of a few rows first came out too small, then too large, and then 18% too small, with five times the variance. It now interpolates between the first two attempts.
+- **A gateway that sums still decodes twice.** Keeping the levels would take 50 MB an update. Its first check now takes 5 instead of 23 at 0.25 bit, and 33 instead of 233 at 4 bits.
+
+### Result
+
+`python benchmarks/update_codec.py --bits 0.25 1 4`, alternating with `72a84853`. Medians of three, alone and in a sum of 16, at a load average of 55. `native` took 26 to 37 alone and 22 to 37 in a sum, and 25 and 22 with one benchmark at a time.
+
+| Delta | 0.25 bit, before | After | 1 bit, before | After | 4 bits, before | After |
+| --- | --- | --- | --- | --- | --- | --- |
+| Normal | 40, 24 | 16, 10 | 104, 118 | 36, 36 | 248, 261 | 43, 42 |
+| Even | 30, 23 | 18, 11 | 60, 54 | 27, 19 | 250, 264 | 47, 41 |
+| Uneven | 32, 22 | 26, 19 | 93, 88 | 61, 56 | 306, 296 | 68, 65 |
+| Embedding | 37, 35 | 25, 21 | 50, 46 | 29, 21 | 46, 42 | 27, 24 |
+
+The target is met only in a sum of dense deltas at 0.25 bit: 0.43 of `native` in the quieter runs, and 0.59 alone. Uneven deltas take the sparse form, whose 20 NumPy calls cost about 7 ns a code, and none of which dominates.
+
+At equal levels and these rates, sizes are within 1% of DEFLATE's, except for the embedding: 6% more at 0.25 bit, and 6% less above. Tensors of 2,048 to 12,000 values keep their mean size, with 1% less to 7% more variance.
+Deltas with rows of zeros, and even ones at 8 bits, used to end well under their rate, and now take up to 43% more bytes with less variance. Of 200,000 randomly damaged chunks, none took over 3 ms or
+raised another error, and the process grew by 3 MB.
 
 ## The agent's memory
 
