@@ -1,12 +1,13 @@
 # One image for a node, a gateway, an agent and the CLI. See docs/containers.md.
-FROM python:3.11-slim-bookworm AS build
+# Debian 13 has OpenSSL 3.5, whose AES-GCM is faster: see journal/bulk-transport.md.
+FROM python:3.11-slim-trixie AS build
 COPY pyproject.toml constraints.txt README.md LICENSE /source/
 COPY src /source/src
 RUN python -m venv /opt/lomara \
     && /opt/lomara/bin/pip install --no-cache-dir -c /source/constraints.txt '/source[server,s3]'
 RUN /opt/lomara/bin/python -c "import shutil; from lomara.consensus.binary import find_etcd; shutil.copy(find_etcd().path, '/opt/lomara/bin/etcd')"
 
-FROM python:3.11-slim-bookworm
+FROM python:3.11-slim-trixie
 COPY --from=build /opt/lomara /opt/lomara
 # Any user may create its own private state directory in a volume that is mounted here.
 RUN mkdir --mode 1777 /var/lib/lomara

@@ -172,3 +172,24 @@ series:
   0.43. Timers and softirqs dominated that profile. This machine uses BBR without `fq`, so TCP paces with its own timer.
   The congestion control is the host's choice, and was left alone.
 - **Kernel TLS** is absent from this kernel: `tcp_available_ulp` lists only `mptcp`.
+
+## The cipher, not the copies
+
+The plan for 2.0 CPU-s/GB was to remove the copies around `MemoryBIO`. But in the steady state at 20 MB, a worker spends 9% in `memmove` and 39% in libcrypto. The roofline of 1.4 assumes
+OpenSSL 3.6, and the measurements used Debian 12's 3.0, whose AES-GCM runs at 3.2 GB/s here.
+
+`lomara bench ingest --workers 1 --seconds 10`, alternating, with servers and boxes on 3 cores of the busy Zen 5 machine. Server CPU-s/GB, median (range) of three:
+
+| Variant | 20 MB x 32 | 200 MB x 8 | Outcome |
+| --- | --- | --- | --- |
+| OpenSSL 3.0.19 | 2.80 (2.76-2.82) | 4.10 (3.72-4.23) | |
+| The same interpreter with OpenSSL 3.5.9 | 1.95 (1.67-2.12) | 2.76 (2.66-2.81) | Recommended, and the base of the image |
+| OpenSSL 3.0.19 for the handshake, and [our own records](../experiments/tls_records/sitecustomize.py) on `cryptography` | 1.83 (1.77-2.04) | 2.74 (2.68-3.02) | Not kept |
+| No TLS, one run | 1.19 | 1.47 | |
+
+- One more run with 3.5.9 at 200 MB gave 6.07, while a test suite ran on its cores, and was repeated. With 8 boxes nearly every byte is replicated, so that column does not compare with runs of 64 boxes.
+- **Our own records** have a recent cipher and two copies fewer, but a Python loop over the records. They gain no more than a newer library does. They would need the key log in production, and the project would own
+  nonces, key updates and alerts.
+- **pyOpenSSL** would bring `cryptography`'s recent OpenSSL to every host. Encrypting or decrypting a GB in isolation took 0.35 to 0.46, apart from a slower first run. The `ssl` module took 0.38 to 0.62 with 3.0, and 0.25 to 0.28 with 3.5.
+- **AES-128** runs at 4.2 GB/s with 3.0, which would save about 0.2. Python cannot select a TLS 1.3 cipher.
+- The gain depends on the CPU's vector AES instructions. On a Xeon, an earlier comparison of 3.0 with 3.6 gave only 2.87 against 2.61.
