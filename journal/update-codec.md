@@ -156,7 +156,7 @@ Each row below adds to the one before. They are the best of four sums of 16, wit
 | Zstandard | 15 | 37 | 38 | 53 | Kept |
 | An escape digit instead of sparse remainders | 11 | 40 | 37 | 52 | Kept for its size; 0.25 bit has no escapes, so that gain is noise |
 
-- **The first row's three changes, each in isolation.** A table lookup of 2 to 5 floats takes 34 to 55, against 10 for unpacking and casting. `saxpy` takes 3.6 at a stride of 7, against 5.5 for NumPy's
+- **The first row's three changes, each in isolation.** A table lookup of 2, 3 or 5 floats takes 34 to 55, against 10 for unpacking and casting. `saxpy` takes 3.6 at a stride of 7, against 5.5 for NumPy's
   addition alone. The shared buffer took the page faults of the 1 bit runs from 49,444 to 5.
 - **Planar digits** put consecutive levels into consecutive bytes, so that vectorized division unpacks any radix. A byte then no longer captures what neighbours share, and uneven rows were 1.4% larger at 2 bits.
   Bit fields keep the neighbours together: one multiplication spreads a byte over a word, and one arithmetic shift extends the signs.
