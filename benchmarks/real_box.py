@@ -24,7 +24,7 @@ class RealBox(NamedTuple):
 
 
 @contextlib.contextmanager
-def run_box(slot_count: int = 1, **policy_keys: object) -> Iterator[RealBox]:
+def run_box(slot_count: int = 1, node_count: int = 1, **policy_keys: object) -> Iterator[RealBox]:
     """The box has the dataset `data`. policy_keys adds its trainers or bundles."""
     capacity = {"slot_count": slot_count, "compute_units": slot_count}
     policy = {
@@ -35,7 +35,7 @@ def run_box(slot_count: int = 1, **policy_keys: object) -> Iterator[RealBox]:
     }
     with contextlib.ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
-        cluster = stack.enter_context(LocalCluster.create(directory / "cluster", 1))
+        cluster = stack.enter_context(LocalCluster.create(directory / "cluster", node_count))
         client = stack.enter_context(cluster.create_client(retry_seconds=60))
         (directory / "data").mkdir()
         (policy_path := directory / "policy.toml").write_text(tomli_w.dumps(policy))
