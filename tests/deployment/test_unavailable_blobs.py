@@ -44,7 +44,7 @@ class SimulatedSession:
 @pytest.fixture(autouse=True)
 def use_one_thread(monkeypatch: pytest.MonkeyPatch) -> None:
     """Concurrent timeouts would each advance the simulated time."""
-    monkeypatch.setattr(backup, "DOWNLOAD_THREAD_COUNT", 1)
+    monkeypatch.setattr(backup, "SMALL_BLOB_THREAD_COUNT", 1)
 
 
 @pytest.mark.parametrize("outage_seconds", [0, 90, 290])

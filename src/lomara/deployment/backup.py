@@ -7,7 +7,7 @@ import contextlib
 import itertools
 import secrets
 from collections.abc import Iterator
-from concurrent.futures import FIRST_EXCEPTION, ThreadPoolExecutor, wait
+from concurrent.futures import FIRST_EXCEPTION, Future, ThreadPoolExecutor, wait
 from pathlib import Path
 
 import msgspec
@@ -52,7 +52,10 @@ from lomara.security.credentials import Credentials
 from lomara.security.identity import OPERATOR, Identity
 from lomara.storage.blob_store import BLOB_DIRECTORY_NAME, BlobStore
 
-DOWNLOAD_THREAD_COUNT = 4
+LARGE_BLOB_THREAD_COUNT = 4  # Each holds a blob in memory.
+# A small blob's time is that of the leader's commit and of two fsyncs, which threads share.
+SMALL_BLOB_THREAD_COUNT = 16
+MAX_SMALL_BLOB_BYTES = 1 << 20
 # With an unreadable blob each attempt lasts the client's retry_seconds, so these cover a reboot.
 MIN_FAILED_ATTEMPT_COUNT = 10
 MAX_ATTEMPT_COUNT = 15
@@ -131,11 +134,15 @@ def _download_blobs(
         (state, [blob for blob in reversed(state.blobs.values()) if blob.id in missing_ids])
         for state in reversed(states)
     ]
-    executor = ThreadPoolExecutor(DOWNLOAD_THREAD_COUNT)
+    small_executor = ThreadPoolExecutor(SMALL_BLOB_THREAD_COUNT)
+    large_executor = ThreadPoolExecutor(LARGE_BLOB_THREAD_COUNT)
+
+    def start_download(state: ClusterState, blob: StoredBlob) -> Future[None]:
+        executor = large_executor if blob.size > MAX_SMALL_BLOB_BYTES else small_executor
+        return executor.submit(try_download, state, blob)
+
     try:
-        pending = {
-            executor.submit(try_download, state, x) for state, blobs in missing for x in blobs
-        }
+        pending = {start_download(state, blob) for state, blobs in missing for blob in blobs}
         while pending:
             finished, pending = wait(pending, HOLD_RENEWAL_SECONDS, FIRST_EXCEPTION)
             for download in finished:
@@ -144,7 +151,9 @@ def _download_blobs(
                 if pending and blobs:
                     _renew_hold(client, state, min(blobs, key=lambda blob: blob.size))
     finally:
-        executor.shutdown(cancel_futures=True)
+        small_executor.shutdown(wait=False, cancel_futures=True)
+        large_executor.shutdown(cancel_futures=True)
+        small_executor.shutdown()
     return errors
 
 

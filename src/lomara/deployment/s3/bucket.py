@@ -21,6 +21,7 @@ _URL = re.compile(r"s3://([A-Za-z0-9][\w.-]{1,254})((?:/[^/]+)*)/?")
 _ERROR_CODES: dict[int, ErrorCode] = {400: "invalid", 403: "forbidden", 404: "not_found"}
 _CLIENT_CONFIG = botocore.config.Config(
     connect_timeout=10,
+    max_pool_connections=20,  # A backup has as many threads.
     retries={"mode": "standard", "total_max_attempts": 5},
     # Several compatible stores refuse the newer checksums. Lomara's own digests cover every read.
     request_checksum_calculation="when_required",
