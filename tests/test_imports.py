@@ -130,6 +130,14 @@ def test_frozen_replay_imports_no_live_code() -> None:
     assert [x for x in names if x.startswith("lomara.") and not x.startswith(prefix)] == []
 
 
+def test_client_commands_start_without_asyncio_or_numpy() -> None:
+    script = "import sys, lomara.cli.main, lomara.client; print(*sys.modules)"
+
+    modules = subprocess.check_output([sys.executable, "-c", script], text=True).split()
+
+    assert not {"asyncio", "numpy"} & set(modules)
+
+
 def test_servers_start_without_importing_the_migration() -> None:
     script = "import sys, lomara.coordinator.server, lomara.deployment.backup; print(*sys.modules)"
 

@@ -1,6 +1,5 @@
 """`lomara certificate rotate`."""
 
-import asyncio
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -24,6 +23,8 @@ _RESTART = (
 
 
 def _open_directory(path: Path) -> "tuple[ClusterDirectory, ClusterConfig]":
+    import asyncio
+
     from lomara.deployment.initialize import ClusterDirectory
     from lomara.deployment.reissue import find_latest_cluster
 
@@ -37,7 +38,11 @@ def start_rotation(directory: ClusterDirectoryOption = DEFAULT_CLUSTER_DIRECTORY
     from lomara.deployment import rotation
 
     rotation.start_rotation(*_open_directory(directory))
-    print(_RESTART.format(directory), "Then run `lomara certificate rotate switch`.")
+    print(
+        _RESTART.format(directory),
+        "Wait 10 minutes, so that boxes and gateways fetch the new authorities, and run "
+        "`lomara certificate rotate switch`.",
+    )
 
 
 @app.command("switch")

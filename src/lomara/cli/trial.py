@@ -1,6 +1,5 @@
 """`lomara try`."""
 
-import asyncio
 import logging
 import signal
 import sys
@@ -96,6 +95,8 @@ def try_task(
     as_json: JsonOption = False,
 ) -> None:
     """Train a few versions on this machine, with full tracebacks and no cluster."""
+    import asyncio
+
     import numpy as np
 
     from lomara.agent.site.policy import load_policy
