@@ -11,6 +11,7 @@ from support.waiting import wait_until
 
 from lomara.client import Client
 from lomara.client.enrolment import enrol_user
+from lomara.deployment.initialize import create_cluster
 from lomara.deployment.local import LocalCluster
 from lomara.deployment.maintenance import wait_until_safe
 from lomara.protocol import api, routes
@@ -58,7 +59,7 @@ def test_rotation_keeps_the_fleet_and_ends_the_old_keys(tmp_path, monkeypatch):
         def rotate(step):
             return run_lomara("certificate", "rotate", step, "--directory", cluster.directory.path)
 
-        assert rotate("start").returncode == 0
+        assert "Wait 10 minutes" in rotate("start").stdout
         assert "node0, node1, node2: each does not trust" in rotate("switch").stderr
         restart_nodes(cluster)
         assert rotate("switch").returncode == 0
@@ -85,6 +86,27 @@ def test_rotation_keeps_the_fleet_and_ends_the_old_keys(tmp_path, monkeypatch):
         client.pause_task("task")
         cell_clusters.assert_versions_are_exact(client, "task")
         assert not {"forbidden", "unauthenticated"} & client.get_task("task").error_counts.keys()
+
+
+def test_certificate_of_another_generation_gets_advice(cluster, tmp_path):
+    ignore_data = shutil.ignore_patterns("data")
+    copy = shutil.copytree(cluster.directory.path, tmp_path / "copy", ignore=ignore_data)
+    for step in (["start"], ["switch", "--force"]):
+        assert run_lomara("certificate", "rotate", *step, "--directory", copy).returncode == 0
+
+    with (
+        Client(copy / "operator", retry_seconds=0) as client,
+        pytest.raises(LomaraError, match="authority"),
+    ):
+        client.get_status()
+
+
+def test_members_names_a_refused_certificate(cluster, tmp_path):
+    other = create_cluster(tmp_path / "other", cluster.config.nodes)
+
+    result = run_lomara("cluster", "members", "--directory", other.path)
+
+    assert "node0: unreachable: the server's certificate was refused" in result.stdout
 
 
 def test_user_token_certifies_one_key(cluster, tmp_path):

@@ -17,6 +17,7 @@ from lomara.cli.zones import parse_labels, print_zone_warnings
 from lomara.protocol.errors import LomaraError
 
 if TYPE_CHECKING:
+    from lomara.consensus.peers import SupervisorStatus
     from lomara.deployment.membership import ClusterOperator
 
 Result = TypeVar("Result")
@@ -68,13 +69,20 @@ def list_members(
     directory: ClusterDirectoryOption = DEFAULT_CLUSTER_DIRECTORY, as_json: JsonOption = False
 ) -> None:
     """Show each coordinator's etcd member. The exit status is 1 unless all are voters."""
-    statuses = run_operation(directory, lambda operator: operator.get_member_statuses())
+
+    async def get_statuses(
+        operator: "ClusterOperator",
+    ) -> "tuple[dict[str, SupervisorStatus | None], dict[str, str]]":
+        return await operator.get_member_statuses(), operator.certificate_errors
+
+    statuses, errors = run_operation(directory, get_statuses)
     if as_json:
         print_json(statuses)
     else:
         demoted_names = {status.demoted_name for status in statuses.values() if status}
         for name, status in statuses.items():
-            text = f"{status.state}. {status.advice}" if status else "unreachable."
+            cause = f": {errors[name]}" if name in errors else ""
+            text = f"{status.state}. {status.advice}" if status else f"unreachable{cause}."
             if status is None and name in demoted_names:
                 text += " It is demoted, so the others can restart without it."
             print(f"{name}: {text}".rstrip())

@@ -34,9 +34,15 @@ TRANSFER_TIMEOUT_SECONDS = 120.0  # Without progress, unless the coordinator is 
 _UPLOAD_PROBE_COUNT = 3
 _RETRY_INTERVAL_SECONDS = 0.2
 _MAX_CLOCK_READ_SECONDS = 0.1  # A slower read is repeated once.
-_MAX_IDLE_CONNECTIONS = 16
+_MAX_IDLE_CONNECTIONS = 20  # A backup has as many threads.
 _CHUNK_BYTES = 1 << 14
 _TIMEOUT_ERRORS = (TimeoutError, urllib3.exceptions.TimeoutError)  # The second is via a proxy.
+_CLOSED_MESSAGE = "the connection was closed without a response"
+# asyncio's TLS servers send no alert when they refuse a client's certificate.
+_CLOSED_ADVICE = (
+    ". If the cluster is running, it may no longer trust this profile's authority, as after a "
+    "rotation; an operator can then run `lomara user invite`"
+)
 
 
 class Session:
@@ -263,6 +269,8 @@ def _convert_connection_error(error: urllib3.exceptions.HTTPError) -> LomaraErro
     if description := describe_tls_error(error):
         return LomaraError("unauthenticated", description)
     cause = error.__cause__ or error.__context__ or error
+    if isinstance(cause, ConnectionResetError | ssl.SSLEOFError):
+        return LomaraError("unavailable", _CLOSED_MESSAGE)
     return LomaraError("unavailable", getattr(cause, "strerror", None) or str(cause))
 
 
@@ -270,6 +278,6 @@ def _combine_errors(errors: dict[str, LomaraError]) -> LomaraError:
     """Report every coordinator's error, under the most specific code."""
     codes = [error.code for error in errors.values() if error.code != "unavailable"]
     details = "; ".join(f"{address}: {error.message}" for address, error in errors.items())
-    return LomaraError(
-        codes[0] if codes else "unavailable", f"no coordinator served the request ({details})"
-    )
+    advice = _CLOSED_ADVICE * all(error.message == _CLOSED_MESSAGE for error in errors.values())
+    message = f"no coordinator served the request ({details}){advice}"
+    return LomaraError(codes[0] if codes else "unavailable", message)

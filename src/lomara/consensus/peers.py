@@ -15,6 +15,7 @@ from lomara.consensus.configuration import Configuration
 from lomara.consensus.connections import ConnectionPool
 from lomara.consensus.history import History
 from lomara.consensus.wal import LogRank
+from lomara.security.credentials import describe_tls_error
 
 Reply = TypeVar("Reply")
 
@@ -111,6 +112,7 @@ class Release(Struct):
 class SupervisorClient:
     def __init__(self, get_address: Callable[[NodeSpec], str], ssl_context: ssl.SSLContext) -> None:
         self.is_removed = False  # A supervisor has refused this certificate as a removed node's.
+        self.certificate_errors: dict[str, str] = {}  # The latest of each node that has had one.
         self._get_address = get_address
         self._connections = ConnectionPool(ssl_context)
 
@@ -158,7 +160,9 @@ class SupervisorClient:
                 status, content = await self._connections.send_request(
                     origin, f"v1/{action}", body, timeout
                 )
-            except (aiohttp.ClientError, OSError):
+            except (aiohttp.ClientError, OSError) as error:
+                if description := describe_tls_error(error):
+                    self.certificate_errors[node.name] = description
                 return
             self.is_removed |= status == REMOVED_STATUS
             if status == 200:

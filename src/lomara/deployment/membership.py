@@ -130,6 +130,7 @@ class ClusterOperator:
         self._directory = directory
         self._etcd = etcd
         self._supervisors = supervisors
+        self.certificate_errors = supervisors.certificate_errors
         self._audit_key = AUDIT_PREFIX
 
     async def get_member_statuses(self) -> dict[str, SupervisorStatus | None]:
