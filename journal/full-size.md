@@ -37,3 +37,11 @@ hidden this, because loopback carries gigabytes a second and the report counts o
 A sum is packed only up to half of the dense size, so that a busy job's decoding stays on all workers instead of its one reducer. Compaction still counts sums, not bytes,
 which bounds the decoding that a lost reducer's successor repeats. Workers that serve boxes directly still store dense sums: there a fast store would keep the batches small, and
 nothing would bound the reducer's load.
+
+## `national`
+
+One machine carried 9,000 real boxes of this workload, and 300,000 mock ones ([national.md](national.md)). A lease costs the simulated fleet 5.3 ms and the workers 5.5 ms, so the
+whole workload's 9,400 leases a second need over 100 cores.
+
+**The question for separate machines:** do 300,000 real connections, with real sums and 200 tasks' publications, keep every promise through the reconnection, the kill and the cut-off? The
+smallest cluster has three coordinators, a driver, 14 aggregators and 18 machines of boxes, each with 8 cores. That is about twice the measured need, for the tunnelled network and the reconnection.
