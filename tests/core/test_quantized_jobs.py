@@ -57,6 +57,22 @@ def test_default_rate_follows_the_published_rounds():
     assert scenario.get_job().upload_bytes == small.max_bytes > small.expected_bytes
 
 
+@pytest.mark.parametrize("reported_bytes", [7, None, 10**9])
+def test_held_update_reserves_only_its_reported_size(reported_bytes):
+    scenario = Scenario()
+    scenario.submit(encoding="quantized")
+    scenario.join("box")
+    lease_id, worker = scenario.grant("box"), scenario.state.workers[WORKER]
+    max_bytes = scenario.get_job().quantization.max_bytes
+    assert worker.reserved_bytes == max_bytes
+
+    scenario.report(link.BoxSent(Release(lease_id, "uploaded", upload_bytes=reported_bytes)))
+
+    assert scenario.state.workers[WORKER].reserved_bytes == min(reported_bytes or 10**9, max_bytes)
+    scenario.store_sum(lease_id)
+    assert scenario.state.workers[WORKER].reserved_bytes == 0
+
+
 def test_lease_keeps_its_rate_when_the_task_changes():
     scenario = Scenario()
     scenario.submit(encoding="quantized", bits_per_parameter=8.0)

@@ -88,7 +88,7 @@ class Lease(Record):
     serial: str = ""  # Of the certificate that it was granted to.
     outage: OutageTime | None = None
     extension_seconds: float = 0.0  # The part of `deadline` that makes up for failed transfers.
-    quantization: Quantization | None = None  # Its cap is upload_bytes.
+    quantization: Quantization | None = None  # upload_bytes is its cap until the upload.
     predecessor_id: str = ""  # The lease behind which it is or was queued.
     successor_id: str = ""  # The lease that is queued behind it now.
     memory_mb: int = 0

@@ -12,7 +12,7 @@ from lomara.core.evaluations.retries import record_missing_result
 from lomara.core.evaluations.state import VersionKey
 from lomara.core.jobs.demand import get_latest_version
 from lomara.core.jobs.patches import record_patch_count
-from lomara.core.jobs.quantization import choose_lease_quantization
+from lomara.core.jobs.quantization import choose_lease_quantization, count_upload_bytes
 from lomara.core.leases.elastic import get_job_bounds, select_lease_bounds
 from lomara.core.leases.resources import get_grant_resources, has_free_resources
 from lomara.core.leases.states import DECIDED_STATES, QUEUED_STATES, RUNNING_STATES, SLICE_STATES
@@ -338,6 +338,11 @@ def release_lease(
     elif not is_open:
         _remove_lease(context, lease)
     else:
+        if release.outcome == "uploaded" and release.upload_bytes is not None:
+            # A gateway holds the update for minutes, and its cap is up to 7 times its size.
+            upload_bytes = count_upload_bytes(lease, release)
+            _add_reserved_bytes(state, lease, upload_bytes - lease.upload_bytes)
+            lease.upload_bytes = upload_bytes
         context.observer.on_box_changed(box)
 
 
@@ -348,7 +353,7 @@ def decide_lease(context: Context, lease: Lease, rejection_code: ErrorCode | Non
         record_upload_bytes(state, lease)
     lease.apply_result_event("acknowledge" if rejection_code is None else "reject")
     record_answer(state, lease.id, rejection_code)
-    _release_spool(state, lease)
+    _add_reserved_bytes(state, lease, -lease.upload_bytes)
     context.observer.on_lease_decided(lease)
     if lease.capacity_state == "released":
         _remove_lease(context, lease)
@@ -360,17 +365,17 @@ def move_lease(context: Context, lease_id: str, worker_name: str) -> None:
     lease = find_lease(state, lease_id)
     if lease is None or lease.decision != "open" or worker_name not in state.workers:
         raise LomaraError("conflict", f"cannot move lease {lease_id} to worker {worker_name}")
-    _release_spool(state, lease)
+    _add_reserved_bytes(state, lease, -lease.upload_bytes)
     previous_worker, lease.upload_worker = lease.upload_worker, worker_name
     state.workers[worker_name].reserved_bytes += lease.upload_bytes
     context.observer.on_lease_moved(lease, previous_worker)
 
 
-def _release_spool(state: ClusterState, lease: Lease) -> None:
+def _add_reserved_bytes(state: ClusterState, lease: Lease, byte_count: int) -> None:
     if worker := state.workers.get(lease.upload_worker):
-        worker.reserved_bytes -= lease.upload_bytes
+        worker.reserved_bytes += byte_count
     else:
-        state.offline_reserved_bytes[lease.upload_worker] -= lease.upload_bytes
+        state.offline_reserved_bytes[lease.upload_worker] += byte_count
 
 
 def revoke_lease(
