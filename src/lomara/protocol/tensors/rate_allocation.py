@@ -115,6 +115,21 @@ class _Choice(NamedTuple):
     variance: float
 
 
+class _Costs(NamedTuple):
+    """Each is indexed by chunk and step."""
+
+    strides: Array
+    bits: Array
+    variances: Array
+
+
+def _choose_steps(price: float, costs: _Costs) -> _Choice:
+    """`price` is the variance that one bit is worth."""
+    strides, bits, variances = costs
+    best = np.arange(len(bits)), (variances + price * bits).argmin(axis=1)
+    return _Choice(strides[best], _STEPS[best[1]], bits[best].sum(), variances[best].sum())
+
+
 def _interpolate_choices(below: _Choice, above: _Choice, bit_count: float) -> _Choice:
     """Return the steps between those of two choices with equal strides that take bit_count."""
     if not below.bit_count < bit_count < above.bit_count:
@@ -133,6 +148,7 @@ class RateAllocator:
         factors = np.array([chunk.importance * chunk.unit**2 for chunk in chunks])[:, None]
         self._squares = histograms @ tables.squares[:, None] * factors
         self._variances = histograms @ tables.variances * factors
+        self._energies = self._squares + self._variances + 1e-300
         self._bits = np.array(list(map(_estimate_bits, chunks))).reshape(self._variances.shape)
         nearest = [_list_nearest_strides(chunk.row_length) for chunk in chunks]
         self._nearest_strides = np.array(nearest, np.uint8).reshape(-1, MAX_STRIDE + 1)
@@ -142,35 +158,45 @@ class RateAllocator:
     def plan_chunks(self, bit_count: float) -> list[ChunkPlan]:
         """Return the plans with the least variance that are expected to take bit_count."""
         # A change of strides makes the bits jump, so both sides of the jump get their best steps.
+        sides = {x.strides.tobytes(): x.strides for x in self._search_price(bit_count, None)}
         choices = [
-            _interpolate_choices(*self._search_price(bit_count, choice.strides), bit_count)
-            for choice in self._search_price(bit_count, None)
+            _interpolate_choices(*self._search_price(bit_count, strides), bit_count)
+            for strides in sides.values()
         ]
         best = min(choices, key=lambda choice: (choice.bit_count > bit_count + 1, choice.variance))
         return list(map(ChunkPlan, best.strides.tolist(), (best.steps * self._units).tolist()))
 
     def _search_price(self, bit_count: float, strides: Array | None) -> tuple[_Choice, _Choice]:
         """Return the nearest choices below and above bit_count."""
+        fixed_costs = None
+        if strides is not None:
+            fixed_costs = self._compute_costs(np.broadcast_to(strides[:, None], self._bits.shape))
+        choices: dict[float, _Choice] = {}  # By the price's octave.
+
+        def choose_steps(octave: float) -> _Choice:
+            if octave not in choices:
+                price = 2.0**octave
+                costs = fixed_costs or self._compute_costs(self._choose_strides(price))
+                choices[octave] = _choose_steps(price, costs)
+            return choices[octave]
+
         center = math.log2(self._squares.sum() / max(bit_count, 1.0) + 1e-300)
         low, high = center + _MIN_PRICE_OCTAVE, center + _MAX_PRICE_OCTAVE
         for _ in range(_SEARCH_ITERATION_COUNT):
             middle = (low + high) / 2
-            if self._choose_steps(2.0**middle, strides).bit_count > bit_count:
+            if choose_steps(middle).bit_count > bit_count:
                 low = middle
             else:
                 high = middle
-        return self._choose_steps(2.0**high, strides), self._choose_steps(2.0**low, strides)
+        return choose_steps(high), choose_steps(low)
 
-    def _choose_steps(self, price: float, fixed_strides: Array | None) -> _Choice:
-        """`price` is the variance that one bit is worth."""
-        if fixed_strides is None:
-            energies = self._squares + self._variances + 1e-300
-            ideal_strides = np.minimum(np.sqrt(price * self._bits / energies), self._max_strides)
-            indices = np.rint(ideal_strides).astype(np.intp)
-            strides = np.take_along_axis(self._nearest_strides, indices, axis=1)
-        else:
-            strides = np.broadcast_to(fixed_strides[:, None], self._bits.shape)
-        bits = self._bits / strides
+    def _choose_strides(self, price: float) -> Array:
+        """Return the best stride for each chunk and step."""
+        ideal_strides = np.minimum(np.sqrt(price * self._bits / self._energies), self._max_strides)
+        indices = np.rint(ideal_strides).astype(np.intp)
+        strides: Array = self._nearest_strides[np.arange(len(indices))[:, None], indices]
+        return strides
+
+    def _compute_costs(self, strides: Array) -> _Costs:
         variances = (strides - 1) * self._squares + strides * self._variances
-        best = np.arange(len(bits)), (variances + price * bits).argmin(axis=1)
-        return _Choice(strides[best], _STEPS[best[1]], bits[best].sum(), variances[best].sum())
+        return _Costs(strides, self._bits / strides, variances)
