@@ -3,9 +3,10 @@
 Boxes do not drop out, so every lost lease is the fault's. Scenarios:
 
   none     no fault
-  rolling  two rolling restarts, each node stopped cleanly
+  rolling  two rolling restarts, with `lomara cluster wait` before each clean stop
   drain    the same, with `lomara cluster drain` before each stop
-  flap     the leader's node is killed or paused again as soon as the cluster has recovered
+  flap     the leader's node is killed or paused every 7 s, for 0.2 to 4 s
+  repair   the leader's node is killed for good, and then each survivor restarts cleanly twice
   zone     six nodes in three zones lose the leader's zone for good
 """
 
@@ -14,11 +15,13 @@ import asyncio
 import dataclasses
 import json
 import os
+import random
 import subprocess
 import sys
 import tempfile
+import time
 from collections import Counter
-from itertools import pairwise
+from itertools import cycle, pairwise
 from pathlib import Path
 
 import tomli_w
@@ -26,7 +29,7 @@ import tomli_w
 from lomara.runtime.toml import read_toml
 from lomara.simulation.bench.workload import BenchOptions, run_workload
 from lomara.simulation.clock import WorkloadClock
-from lomara.simulation.faults.campaign import FaultCampaign
+from lomara.simulation.faults.campaign import FAULT_SECONDS, FINAL_RECOVERY_SECONDS
 from lomara.simulation.faults.injector import FaultInjector
 from lomara.simulation.workload import Scale, find_workload
 from lomara.verification import history
@@ -34,58 +37,78 @@ from lomara.verification import history
 ZONES = {f"node{index}": zone for index, zone in enumerate("abcabc")}
 # Leases that start earlier are revoked for the tasks that are still arriving.
 WARM_UP_SECONDS = 60.0
+FLAP_INTERVAL_SECONDS = 7.0  # Real seconds.
 
 
 class Faults:
     def __init__(self, scenario: str, seconds: float, seed: int) -> None:
-        self._scenario, self._seconds, self._seed = scenario, seconds, seed
+        self._scenario, self._seconds, self._random = scenario, seconds, random.Random(seed)
 
     async def inject(
         self, injector: FaultInjector, clock: WorkloadClock, record: history.Recorder
     ) -> None:
+        self._injector, self._cluster = injector, injector.cluster
+        self._clock, self._record = clock, record
         if self._scenario == "flap":
-            kinds = ["pause:leader", "kill:leader"]
-            campaign = FaultCampaign(self._seed, self._seconds, kinds, interrupt_recovery=False)
-            await campaign.run(injector, clock, record)
+            await self._fail_leaders()
         elif self._scenario == "zone":
-            await clock.sleep_until(self._seconds / 3)
-            (leader,) = await injector.select_nodes("leader")
-            nodes = tuple(name for name, zone in ZONES.items() if zone == ZONES[leader])
-            record(history.FaultStart(clock.get_time(), "wipe", nodes))
-            await injector.start_fault("wipe", nodes)
+            await self._destroy_zone()
+        elif self._scenario == "repair":
+            await self._restart_survivors()
         elif self._scenario != "none":
-            for fraction in (0.28, 0.62):
-                await clock.sleep_until(fraction * self._seconds)
-                for name in injector.cluster.node_names:
-                    record(history.FaultStart(clock.get_time(), "kill", (name,)))
-                    await self._restart_node(injector, name)
-                    record(history.FaultEnd(clock.get_time(), "kill", (name,)))
-                    await wait_for_recovery(injector)
+            await self._run_rolling_restarts()
 
-    async def _restart_node(self, injector: FaultInjector, name: str) -> None:
-        cluster = injector.cluster
-        drain = ("cluster", "drain", name, "--profile", str(cluster.directory.operator_directory))
+    async def _start_fault(self, action: str, nodes: tuple[str, ...]) -> None:
+        self._record(history.FaultStart(self._clock.get_time(), action, nodes))
+        await self._injector.start_fault(action, nodes)
+
+    async def _fail_leaders(self) -> None:
+        """A fault waits for a leader, but not for the previous node's recovery."""
+        next_time = time.monotonic()
+        while self._clock.get_delay(self._seconds) > FINAL_RECOVERY_SECONDS:
+            next_time += FLAP_INTERVAL_SECONDS
+            await asyncio.sleep(next_time - time.monotonic())
+            action = self._random.choice(["pause", "kill"])
+            nodes = await self._injector.select_nodes("leader")
+            await self._start_fault(action, nodes)
+            await asyncio.sleep(self._random.uniform(*FAULT_SECONDS))
+            self._record(history.FaultEnd(self._clock.get_time(), action, nodes))
+            self._injector.end_fault(action, nodes)
+
+    async def _destroy_zone(self) -> None:
+        await self._clock.sleep_until(self._seconds / 3)
+        (leader,) = await self._injector.select_nodes("leader")
+        await self._start_fault("wipe", tuple(x for x in ZONES if ZONES[x] == ZONES[leader]))
+
+    async def _restart_survivors(self) -> None:
+        await self._clock.sleep_until(0.2 * self._seconds)
+        await self._start_fault("kill", await self._injector.select_nodes("leader"))
+        survivors = [x for x in self._cluster.node_names if self._cluster.get_node_pid(x)]
+        for fraction, name in zip((0.4, 0.55, 0.7, 0.85), cycle(survivors)):
+            await self._clock.sleep_until(fraction * self._seconds)
+            await self._restart_node(name)
+
+    async def _run_rolling_restarts(self) -> None:
+        for fraction in (0.28, 0.62):
+            await self._clock.sleep_until(fraction * self._seconds)
+            for name in self._cluster.node_names:
+                await self._run_cluster_command("wait")
+                await self._restart_node(name)
+
+    async def _restart_node(self, name: str) -> None:
+        self._record(history.FaultStart(self._clock.get_time(), "kill", (name,)))
         if self._scenario == "drain":
-            await run_lomara(*drain)
-        await asyncio.to_thread(cluster.stop_nodes, [name])
-        cluster.start_node(name)
+            await self._run_cluster_command("drain", name)
+        await asyncio.to_thread(self._cluster.stop_nodes, [name])
+        self._cluster.start_node(name)
+        self._record(history.FaultEnd(self._clock.get_time(), "kill", (name,)))
         if self._scenario == "drain":
-            await run_lomara(*drain, "--undo")
+            await self._run_cluster_command("drain", name, "--undo")
 
-
-async def run_lomara(*arguments: str) -> None:
-    command = [sys.executable, "-m", "lomara", *arguments]
-    await asyncio.to_thread(subprocess.run, command, check=True, stdout=subprocess.DEVNULL)
-
-
-async def wait_for_recovery(injector: FaultInjector) -> None:
-    """The conditions of `lomara cluster wait`, in a form that earlier releases run too."""
-    await asyncio.to_thread(injector.cluster.wait_until_ready)
-    while (
-        not await injector.are_all_voters()
-        or (await injector.wait_for_leader()).under_replicated_blob_count
-    ):
-        await asyncio.sleep(0.5)
+    async def _run_cluster_command(self, *arguments: str) -> None:
+        profile = str(self._cluster.directory.operator_directory)
+        command = [sys.executable, "-m", "lomara", "cluster", *arguments, "--profile", profile]
+        await asyncio.to_thread(subprocess.run, command, check=True, stdout=subprocess.DEVNULL)
 
 
 def count_lost_leases(events: list[history.Event]) -> dict[str, object]:
@@ -120,11 +143,23 @@ def measure_first_fault(events: list[history.Event], time_scale: float) -> dict[
     }
 
 
+def measure_restarts(events: list[history.Event], time_scale: float) -> list[float]:
+    """Return the real seconds from each stop signal to the first grant after the node's start."""
+    starts = [x.time for x in events if isinstance(x, history.FaultStart)][1:]
+    ends = [x.time for x in events if isinstance(x, history.FaultEnd)]
+    grants = [x for x in events if isinstance(x, history.LeaseStart) and x.commit_time]
+    return [
+        round((next(x.time for x in grants if x.commit_time > end) - start) / time_scale, 1)
+        for start, end in zip(starts, ends, strict=True)
+    ]
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
-    parser.add_argument("scenario", choices=["none", "rolling", "drain", "flap", "zone"])
+    parser.add_argument("scenario", choices=["none", "rolling", "drain", "flap", "repair", "zone"])
+    parser.add_argument("--cells", type=int, default=1)
     parser.add_argument("--seconds", type=float, default=960.0)
     parser.add_argument("--fleet-scale", type=float, default=0.02)
     parser.add_argument("--size-scale", type=float, default=0.01)
@@ -139,6 +174,7 @@ def main() -> None:
     has_zones = arguments.scenario == "zone"
     options = BenchOptions(
         aggregator_count=len(ZONES) if has_zones else None,
+        cell_count=arguments.cells,
         worker_count=1,
         shard_count=1,
         directory=arguments.directory,
@@ -161,6 +197,8 @@ def main() -> None:
         "load_average": round(os.getloadavg()[2], 1),
         "promises": {name: item.verdict for name, item in report.promises.items()},
     }
+    if arguments.scenario == "repair":
+        result["restart_seconds"] = measure_restarts(events, arguments.time_scale)
     print(json.dumps(result, default=str))
 
 
