@@ -6,4 +6,4 @@
 - **Fix:** A grant shows that the box's earlier updates of that job are decided, so the gateway's worker stops holding them.
 - **Test:** `test_grant_of_a_later_version_releases_the_boxs_rejected_update` in `tests/gateway/test_held_updates.py`, which failed first.
 - **Real run:** The lease takes 0.8 s, and the case of 7.326 still gives the right sums.
-- **Not covered:** A box that gets the grant from another worker, and moves to the holder before its answer, still waits. The test's case with two workers shows it, as an expected failure.
+- **A moved box:** One that got the grant from another worker, and then moved to the holder, still waited. The leader now sends a gateway the rejection of each update that a joining box lists. The test's case with two workers failed first. A report that only asks for the answer would replace both rules, but an earlier release's leader cannot decode it.

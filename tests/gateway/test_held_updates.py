@@ -161,12 +161,7 @@ async def test_evaluations_that_reach_different_workers_share_one_mean(
     assert (version.evaluation, version.evaluation_count) == ({"loss": pytest.approx(3)}, 3)
 
 
-_MOVED_BOX = pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="7.345: the holder does not see the grant"
-)
-
-
-@pytest.mark.parametrize("worker_count", [1, pytest.param(2, marks=_MOVED_BOX)])
+@pytest.mark.parametrize("worker_count", [1, 2])
 async def test_grant_of_a_later_version_releases_the_boxs_rejected_update(
     client, start_gateway, create_box, worker_count
 ):
@@ -205,7 +200,7 @@ async def test_grant_of_a_later_version_releases_the_boxs_rejected_update(
 
     assert box.grant.base_versions == [1]
     try:
-        async with asyncio.timeout(60 if worker_count == 1 else 3):
+        async with asyncio.timeout(60):
             assert (await box.receive(Rejection)).lease == rejected_id
         assert gateway.list_sent_sums() == []
     except TimeoutError:

@@ -5,7 +5,7 @@ from itertools import chain
 
 from msgspec.structs import replace
 
-from lomara.core.boxes.receipts import archive_receipts
+from lomara.core.boxes.receipts import archive_receipts, get_recorded_answer
 from lomara.core.boxes.site_rules import set_declared_capacity
 from lomara.core.commands import EnrolBox
 from lomara.core.context import Context
@@ -28,7 +28,16 @@ from lomara.core.state import Box, ClusterState, Job, Lease, Worker
 from lomara.core.tasks.usage import record_disconnected_time
 from lomara.protocol.box import Hello, LeaseOutcome, Release
 from lomara.protocol.errors import LomaraError
-from lomara.protocol.link import BoxJoined, BoxLeft, DisconnectBox, WelcomeBox, WorkerInfo
+from lomara.protocol.gateways import is_gateway_worker
+from lomara.protocol.link import (
+    AnswerBox,
+    BoxJoined,
+    BoxLeft,
+    DisconnectBox,
+    WelcomeBox,
+    WorkerInfo,
+)
+from lomara.protocol.values import parse_lease_id
 
 # A revoked lease counts for no device time, which a task at max_leases cannot make up.
 _MAX_REVOKED_REPLACEMENT_SECONDS = 20.0
@@ -159,12 +168,22 @@ def join_box(context: Context, worker: Worker, report: BoxJoined) -> None:
     context.box_table.record_change(box)
     held_ids = {lease.id for lease in box.leases.values() if lease.holding}
     revoked = [lease_id for lease_id in hello.running if lease_id not in held_ids]
+    if is_gateway_worker(worker.info.name):
+        _send_rejections(context, box, hello.uploaded)
     context.send_to_box(box, WelcomeBox(box.name, box.connection, revoked))
     if held_ids:
         context.resliced_boxes[box.name] = None
         for order in list_work_orders(box):
             context.send_to_box(box, order)
     context.observer.on_box_changed(box)
+
+
+def _send_rejections(context: Context, box: Box, lease_ids: list[str]) -> None:
+    """A gateway withholds the Resolve of an update that it holds, until it learns the answer."""
+    for lease_id in lease_ids:
+        box_name, sequence = parse_lease_id(lease_id)
+        if box_name == box.name and sequence in box.rejections:
+            context.send_to_box(box, AnswerBox(get_recorded_answer(context.state, lease_id)))
 
 
 def _settle_successor(
