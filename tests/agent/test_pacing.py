@@ -7,6 +7,7 @@ from types import SimpleNamespace
 import pytest
 
 from lomara.agent import pacing
+from lomara.agent.outages import OutageTimer
 from lomara.agent.pacing import DeadlineUnreachableError, Link, Pacer
 from lomara.protocol.clock import REAL_TIME_CLOCK, ClusterClock
 
@@ -66,6 +67,34 @@ async def test_stall_earns_little_credit_and_does_not_end_the_transfer(clock):
         await transfer_bytes(pacer)
 
     assert clock.time == pytest.approx(159.75, abs=0.01)
+
+
+async def test_cancelled_chunks_do_not_delay_the_next_attempt(clock, monkeypatch):
+    with Pacer(Link(8, 0.5), 8, SIZE, 1000, REAL_TIME_CLOCK) as pacer:
+        with monkeypatch.context() as patch:
+            patch.setattr(clock, "call_later", lambda seconds, callback: asyncio.Future())
+            for _ in range(10):
+                attempt = asyncio.create_task(pacer.acquire(SIZE))
+                await asyncio.sleep(0)
+                assert attempt.cancel()
+                await asyncio.wait([attempt])
+        await transfer_bytes(pacer)
+
+    assert clock.time == pytest.approx(100, abs=0.01)
+
+
+@pytest.mark.parametrize("max_extension_seconds", [0, 300])
+async def test_failures_are_no_evidence_of_a_slow_link(clock, max_extension_seconds):
+    outages = OutageTimer(max_extension_seconds, lambda seconds: None, lambda: False)
+    with Pacer(Link(8, 0.5), 8, SIZE, 300, REAL_TIME_CLOCK) as pacer:
+        for _ in range(5):
+            await pacer.acquire(SIZE - pacer.moved_bytes)
+            clock.time += 12
+            outages.record_failure(pacer, 12)
+        await transfer_bytes(pacer)
+    outages.stop()
+
+    assert clock.time < 161
 
 
 async def test_throttled_transfer_is_abandoned_long_before_its_deadline(clock):

@@ -41,11 +41,11 @@ class OutageTimer:
 
         Without a pacer, the outage lasts until `stop`.
         """
+        if pacer is not None:
+            pacer.record_failure(pacer.moved_bytes)
         if self.lost_seconds >= self._max_seconds:
             return
         self._pacer = pacer
-        if pacer is not None:
-            pacer.record_failure(pacer.moved_bytes)
         if self._timer is None:
             self._outage_seconds = 0.0
             self._start_step(waited_seconds)

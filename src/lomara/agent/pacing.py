@@ -186,8 +186,12 @@ class Pacer:
         # Credit accumulates, so a late timer does not slow the transfer. A stall earns little.
         max_credit_bytes = self._rate * min(chunk_seconds, _MAX_CREDIT_SECONDS)
         self._owed_bytes = max(self._owed_bytes, -max_credit_bytes) + size
-        while self._owed_bytes >= self._rate * _MIN_SLEEP_SECONDS or not self._rate:
-            await self._wait_for_change(unsent_bytes - size + self._owed_bytes)
+        try:
+            while self._owed_bytes >= self._rate * _MIN_SLEEP_SECONDS or not self._rate:
+                await self._wait_for_change(unsent_bytes - size + self._owed_bytes)
+        except BaseException:
+            self._owed_bytes -= size  # The chunk is not sent, so the next attempt does not owe it.
+            raise
         self.moved_bytes += size
         return size
 
