@@ -190,6 +190,22 @@ async def test_excluded_worker_keeps_its_updates_without_an_alternative(has_alte
     assert isinstance(caught.value, UnusableUpdatesError) == has_alternative_node
 
 
+async def test_store_that_began_without_an_alternative_keeps_its_updates():
+    """Its peers were down, so it failed before it could try the node that has returned."""
+    directory = mock.Mock(workers=[], excluded_nodes=("node0",), has_alternative_node=False)
+    context = mock.Mock(node="node0", directory=directory)
+
+    async def fail_store(*arguments, **options):
+        directory.has_alternative_node = True
+        raise LomaraError("unavailable", "too few nodes")
+
+    context.blobs.store = fail_store
+    with pytest.raises(LomaraError, match="too few nodes") as caught:
+        await ReplicatedSumStore(context).store_sum(DATA, [mock.Mock(job="a", lease="b")], [])
+
+    assert not isinstance(caught.value, UnusableUpdatesError)
+
+
 class SlowSenders:
     """Sends copies of DATA to node0, which has memory for one, each as another node."""
 

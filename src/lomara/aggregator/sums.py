@@ -82,6 +82,10 @@ class SumDeferredError(Exception):
     """The updates of a batch must wait for others."""
 
 
+class _SumOverdueError(LomaraError):
+    """Training a sum's updates again is faster than storing it here."""
+
+
 class SumStore(Protocol):
     async def store_sum(
         self, total: memoryview, tickets: Sequence[Ticket], updates: list[Update]
@@ -106,15 +110,20 @@ class ReplicatedSumStore:
         context, ticket = self._context, tickets[0]
         # The job's name places the second copy on its reducer, and the lease ID spreads them.
         key = ticket.job if is_reducer_sole_adder(context.directory.workers) else ticket.lease
+        # An attempt that began earlier may only have lacked the node that has returned since.
+        was_replaceable = self._is_replaceable()
         try:
             blob = await self._store_blob(total, key, ticket.train_seconds, held_blob)
         except LomaraError as error:
-            directory = context.directory
-            if context.node in directory.excluded_nodes and directory.has_alternative_node:
+            if isinstance(error, _SumOverdueError) or (was_replaceable and self._is_replaceable()):
                 # Their boxes would wait here, while other workers could take their next updates.
                 raise UnusableUpdatesError([x.lease for x in updates], error.message) from error
             raise
         return SumStored(blob, updates, SumOrigin(ticket.model.id, ticket.task_ids))
+
+    def _is_replaceable(self) -> bool:
+        directory = self._context.directory
+        return self._context.node in directory.excluded_nodes and directory.has_alternative_node
 
     async def _store_blob(
         self, total: memoryview, key: str, train_seconds: float, held_blob: Blob | None
@@ -134,13 +143,12 @@ class ReplicatedSumStore:
                     context.overdue_sum_sizes.add(size)
                 if (
                     context.overdue_sum_sizes
-                    and context.node in context.directory.excluded_nodes
-                    and context.directory.has_alternative_node
+                    and self._is_replaceable()
                     and size not in context.directory.overdue_sum_sizes
                     and seconds > context.cluster_clock.to_real_seconds(train_seconds)
                 ):
                     message = f"node {context.node} did not store {size} bytes in {seconds:g} s"
-                    raise LomaraError("unavailable", message)
+                    raise _SumOverdueError("unavailable", message)
         finally:
             if store.cancel():
                 await asyncio.wait([store])
