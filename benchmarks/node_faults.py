@@ -64,12 +64,12 @@ class Faults:
 
     async def _fail_leaders(self) -> None:
         """A fault waits for a leader, but not for the previous node's recovery."""
-        next_time = time.monotonic()
+        fault_time = time.monotonic()
         while self._clock.get_delay(self._seconds) > FINAL_RECOVERY_SECONDS:
-            next_time += FLAP_INTERVAL_SECONDS
-            await asyncio.sleep(next_time - time.monotonic())
+            await asyncio.sleep(fault_time + FLAP_INTERVAL_SECONDS - time.monotonic())
             action = self._random.choice(["pause", "kill"])
             nodes = await self._injector.select_nodes("leader")
+            fault_time = time.monotonic()
             await self._start_fault(action, nodes)
             await asyncio.sleep(self._random.uniform(*FAULT_SECONDS))
             self._record(history.FaultEnd(self._clock.get_time(), action, nodes))
