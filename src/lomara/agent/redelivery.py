@@ -15,7 +15,7 @@ from lomara.runtime.backoff import Backoff
 from lomara.transport.box_client import CompletedUpload
 
 # An update is sent again at most this often, in case it is what makes the workers fail.
-MAX_RESEND_COUNT = 3
+MAX_RESEND_COUNT = 8
 # Real seconds. After an outage of the leader, workers link to it within RESEND_DELAY_SECONDS of
 # each other, so no box repeats an update that its worker still has.
 RESEND_DELAY_SECONDS = 3.0

@@ -1,0 +1,24 @@
+"""How often a box repeats a complete update whose workers fail before its sum is committed."""
+
+import asyncio
+import time
+from unittest import mock
+
+import pytest
+
+from lomara.agent.outages import OutageTimer
+from lomara.agent.redelivery import Redelivery
+from lomara.protocol.box import Receipt
+
+
+@pytest.mark.parametrize(("failure_count", "expected_answer"), [(6, Receipt("box:1")), (20, None)])
+async def test_update_outlasts_several_failures_but_not_endless_ones(
+    failure_count, expected_answer
+):
+    upload = mock.Mock(is_discarded=True)
+    upload.wait_for_answer = mock.AsyncMock(side_effect=[None] * failure_count + [Receipt("box:1")])
+    outages = OutageTimer(0, lambda seconds: None, lambda: False)
+    resend_update = mock.AsyncMock(return_value=upload)
+    redelivery = Redelivery(asyncio.Event(), lambda: time.monotonic() + 60, outages, resend_update)
+
+    assert await redelivery.wait_for_answer(upload) == expected_answer
