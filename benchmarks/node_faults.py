@@ -1,6 +1,7 @@
 """The training that restarts and failures of nodes cost, with native updates.
 
-Boxes do not drop out, so every lost lease is the fault's. Scenarios:
+Boxes do not drop out. Without a fault, only a lease that the scheduler has suspended can be lost,
+so those are also counted separately. Scenarios:
 
   none     no fault
   rolling  two rolling restarts, with `lomara cluster wait` before each clean stop
@@ -35,7 +36,7 @@ from lomara.simulation.workload import Scale, find_workload
 from lomara.verification import history
 
 ZONES = {f"node{index}": zone for index, zone in enumerate("abcabc")}
-# Leases that start earlier are revoked for the tasks that are still arriving.
+# Leases that end earlier are revoked for the tasks that are still arriving.
 WARM_UP_SECONDS = 60.0
 FLAP_INTERVAL_SECONDS = 7.0  # Real seconds.
 
@@ -120,9 +121,11 @@ def count_lost_leases(events: list[history.Event]) -> dict[str, object]:
             counted_ids.update(event.leases)
     ends = [x for x in events if isinstance(x, history.LeaseEnd) and x.time > WARM_UP_SECONDS]
     lost = [x for x in ends if x.lease not in counted_ids]
+    suspended_ids = {x.lease for x in events if isinstance(x, history.LeaseSuspend)}
     return {
         "lease_count": len(ends),
         "lost_lease_count": len(lost),
+        "lost_suspended_count": sum(x.lease in suspended_ids for x in lost),
         "lost_outcomes": Counter(x.outcome for x in lost),
         "lost_tasks": Counter(starts[x.lease].tasks[0] for x in lost),
     }
