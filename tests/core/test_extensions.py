@@ -7,7 +7,7 @@ from support.scenario import Scenario
 from lomara.core.leases.lifecycle import find_lease
 from lomara.leadership.expiry import ExpiryQueue
 from lomara.protocol import link
-from lomara.protocol.box import EXTENSION_FEATURE, Extend
+from lomara.protocol.box import EXTENSION_FEATURE, Extend, Hello
 
 
 @pytest.fixture
@@ -30,6 +30,17 @@ def test_extension_is_a_total_with_a_limit(scenario):
     deadlines = [extend_lease(scenario, lease_id, seconds) for seconds in (10, 10, 4, 30, 1e9)]
 
     assert deadlines == [190, 190, 190, 210, 300]
+
+
+def test_welcome_has_the_deadline_without_its_extension(scenario):
+    """The box adds its own total, of which the leader may have only a part."""
+    scenario.submit()
+    lease_id, capacity = scenario.grant("a"), scenario.state.boxes["a"].capacity
+    extend_lease(scenario, lease_id, 10)
+
+    orders = scenario.report(link.BoxJoined(2, Hello(1, "a", "site", capacity, [lease_id], [])))
+
+    assert link.WelcomeBox("a", 2, [], {lease_id: 180}) in orders
 
 
 def test_box_without_the_feature_gets_no_extension(scenario):

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import itertools
+import time
 
 import numpy as np
 import pytest
@@ -183,6 +184,25 @@ async def test_lease_outlasts_its_deadline_by_the_time_that_its_worker_lost(star
         await wait_until(lambda: host.outcomes, timeout=60)
         assert loop.time() > deadline + 5
         await assert_update_is_published(client, host)
+
+
+async def test_deadline_stands_still_with_the_clusters_time(start_cluster):
+    """Otherwise the box ends a suspended lease before the scheduler resumes it."""
+    injector, host, outage_seconds = start_cluster(), HeldHost(UPDATE), 8
+    cluster = injector.cluster
+    async with contextlib.AsyncExitStack() as stack:
+        submit_task(stack.enter_context(cluster.create_client()), MODEL, min_updates=1)
+        box = await start_box(stack, cluster, "sim-0", 1000.0, host, features=(EXTENSION_FEATURE,))
+        await wait_until(lambda: host.is_training)
+        (lease,) = box._leases.values()
+        deadline, start_time = lease._deadline, time.monotonic()
+
+        await injector.start_fault("kill", cluster.node_names)
+        await asyncio.sleep(outage_seconds)
+        injector.end_fault("kill", cluster.node_names)
+        await wait_until(box.connected.is_set, timeout=90)
+
+        assert outage_seconds - 2 < lease._deadline - deadline < time.monotonic() - start_time + 2
 
 
 async def test_clean_stop_commits_the_updates_that_wait_for_a_sum(start_cluster, resumed_offsets):

@@ -304,6 +304,9 @@ class Box:
         for lease in (*self._leases.values(), *self._unanswered.list_leases()):
             lease.report_extension()
         self._resume_uploads()
+        for lease in (*self._leases.values(), *self._unanswered.list_leases()):
+            if lease.grant.lease in welcome.timeouts:
+                lease.update_timeout(welcome.timeouts[lease.grant.lease])
         await self._stop_leases(welcome.revoked, "revoked")
         while True:
             message = await connection.receive_message()

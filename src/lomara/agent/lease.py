@@ -208,7 +208,18 @@ class Lease:
             seconds = self._context.clock.to_cluster_seconds(self._outages.lost_seconds)
             self._context.send_extension(Extend(self.grant.lease, round(seconds, 3)))
 
+    def update_timeout(self, timeout_seconds: float) -> None:
+        """Follow the leader's deadline, which an outage of the cluster postpones."""
+        real_seconds = self._context.clock.to_real_seconds(timeout_seconds)
+        deadline = time.monotonic() + real_seconds + self._outages.lost_seconds
+        if deadline > self._deadline:
+            self._postpone_deadline(deadline - self._deadline)
+
     def _extend_deadline(self, seconds: float) -> None:
+        self._postpone_deadline(seconds)
+        self.report_extension()
+
+    def _postpone_deadline(self, seconds: float) -> None:
         self._deadline += seconds
         self._work_deadline += seconds
         for pacer in filter(None, (self._download_pacer, self._upload_pacer)):
@@ -217,7 +228,6 @@ class Lease:
             self._timer.cancel()
             self._timer = self._schedule_expiry()
             self._update_work_limit()
-        self.report_extension()
 
     def drop_update(self) -> None:
         """Free the update's bytes now. A reference cycle can keep this object for long."""

@@ -220,7 +220,7 @@ class ControlService:
         heartbeat_seconds = get_heartbeat_seconds(len(self._connections), context.cluster_clock)
         connection.timeout_seconds = get_timeout_seconds(heartbeat_seconds)
         connection.last_message_time = context.clock.get_time()
-        addresses = self._control_addresses
+        addresses, cluster_time = self._control_addresses, context.link.get_cluster_time()
         connection.send(
             Welcome(
                 order.revoked,
@@ -233,6 +233,7 @@ class ControlService:
                 accepts_member_sample_counts=True,
                 accepts_releases=True,
                 accepts_inline_uploads=True,
+                timeouts={key: time - cluster_time for key, time in order.deadlines.items()},
             )
         )
 

@@ -219,6 +219,8 @@ class Welcome(Message, tag="welcome"):
     accepts_member_sample_counts: bool = False  # A worker of an earlier release refuses the field.
     accepts_releases: bool = False  # Likewise, for Hello.releases.
     accepts_inline_uploads: bool = False  # For bulk_address, on this connection.
+    # By lease ID: what is left of Grant.timeout_seconds. Cluster time stands still in an outage.
+    timeouts: dict[str, float] = {}
 
 
 class GrantedPatch(Struct, gc=False):

@@ -418,6 +418,7 @@ class WelcomeBox(Tagged):
     box: str
     connection: int
     revoked: list[str]
+    deadlines: dict[str, float] = field(default_factory=dict)  # By lease ID, without extensions.
 
 
 class DisconnectBox(Tagged):

@@ -10,6 +10,7 @@ from lomara.core.boxes.site_rules import set_declared_capacity
 from lomara.core.commands import EnrolBox
 from lomara.core.context import Context
 from lomara.core.leases.elastic import list_work_orders
+from lomara.core.leases.extensions import get_unextended_deadlines
 from lomara.core.leases.lifecycle import (
     decide_lease,
     get_lease_jobs,
@@ -170,7 +171,8 @@ def join_box(context: Context, worker: Worker, report: BoxJoined) -> None:
     revoked = [lease_id for lease_id in hello.running if lease_id not in held_ids]
     if is_gateway_worker(worker.info.name):
         _send_rejections(context, box, hello.uploaded)
-    context.send_to_box(box, WelcomeBox(box.name, box.connection, revoked))
+    deadlines = get_unextended_deadlines(box)
+    context.send_to_box(box, WelcomeBox(box.name, box.connection, revoked, deadlines))
     if held_ids:
         context.resliced_boxes[box.name] = None
         for order in list_work_orders(box):

@@ -22,6 +22,12 @@ def get_extension_limit(state: ClusterState, lease: Lease) -> float:
     return max([MIN_EXTENSION_LIMIT_SECONDS, *seconds])
 
 
+def get_unextended_deadlines(box: Box) -> dict[str, float]:
+    """By lease ID. The box adds its own extensions, which it may not have reported yet."""
+    leases = box.leases.values() if can_extend_leases(box) else ()
+    return {x.id: x.deadline - x.extension_seconds for x in leases if x.decision == "open"}
+
+
 def extend_lease(state: ClusterState, message: Extend) -> None:
     lease = find_lease(state, message.lease)
     if lease is None or lease.decision != "open" or not can_extend_leases(state.boxes[lease.box]):
