@@ -55,6 +55,44 @@ share: beyond it, a starving task revokes a lease that has run 3 times as long a
 - Without an allowance for `slow_import`, imports of 60 s were revoked at 42 s forever.
 - With separate estimates, two tasks with slow imports revoked each other's leases although one had 2.5 times its share. A job whose surplus covers the wait now revokes nothing.
 
+## Understated jobs yield
+
+Right estimates do not make an understated job harmless. Beside a tenant that takes 4 times as long, seeds 11009 and 11012 gave 0.895 and 0.886, against 0.948 and 0.941 without the error.
+In the second, leases of 361 s had a limit of 360 s. Their job could use only its fast boxes, lagged 72 s for good, and outranked a task that needs each of those boxes in each round.
+Its leases had no slack, so they held 1,101 of the 1,252 sampled boxes on which that task's lease was suspended.
+
+The rule: while a correctly declared job lags, a job that trains over twice as long as it declares is never under its floor, and a starving job may revoke its leases.
+
+| Rule | 11009 | 11012 |
+| --- | --- | --- |
+| None | 0.895 | 0.886 |
+| Its lag beyond 16 s counts in the ratio of declared to measured time | 0.864 | 0.891 |
+| Likewise beyond 5 s | 0.895 | 0.878 |
+| It displaces no lease of a job that lags | 0.877 | 0.885 |
+| The ratio beyond 16 s, and revocation | 0.888 | 0.920 |
+| Only a limit of 16 s on its lag | 0.939 | 0.878 |
+| That limit, and revocation | 0.937 | 0.930 |
+| **Both, only while another job lags 5 s, and while it has 1/k of its entitlement** | 0.936 | 0.933 |
+| Likewise, with 16 s for 5 s | 0.888 | 0.928 |
+
+**Wrong guess:** that its priority was the whole cause. Each half of the rule repairs one seed.
+
+The first condition leaves a fleet unchanged in which every task is slower than declared. The second, for a job that takes k times as long, keeps a neighbour that always lags from stopping it.
+
+Seeds 12000 to 12035 were not used for tuning. The shares are means, and the updates geometric means of a run's count.
+
+| | Before | After |
+| --- | --- | --- |
+| Workloads in which the other tenants keep 0.90 | 30 of 36 | 35 of 36 |
+| Their least share | 0.644 | 0.897 |
+| Their worst share; worst useful share; updates | 0.925; 0.816; 6,120 | 0.943; 0.837; 6,151 |
+| The understating tenant: mean of its tasks' worst shares; updates | 0.844; 1,101 | 0.799; 1,060 |
+
+Seeds 11000 to 11019 rose from 18 to 20 of 20, with a least share of 0.932. Of 12 workloads of two tasks on 30 boxes, the neighbour kept its share in 2 and now does in 11.
+There the understated task's share falls as far as 0.11, and it loses up to 42% of its updates. The twelfth is [open](bugs/bug-7.390-understated-task-takes-a-share.md).
+
+No job of `consortium` at a tenth of the fleet ever yields, with native or `quantized` updates, so its schedule is unchanged. The rule takes 0.1% of that simulation's CPU time.
+
 ## Repeated changes
 
 The least shares over 20 seeds, which served for tuning. The first task is changed 4 times, or every 20 to 100 s without end.

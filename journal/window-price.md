@@ -82,4 +82,4 @@ With both changes and default settings, from seed 11000. The shares are medians 
 | Extreme | 18 of 50 | 0.833 | 0.701 | 454 |
 | The others, if a tenant takes 4 times as long as it declares | 18 of 20 | 0.944 | 0.852 | 815, of the workloads in which every task has updates |
 
-The last row's misses, 0.895 and 0.886 on seeds 11009 and 11012, keep the share without the error. Their cause has not been examined.
+The last row's misses, 0.895 and 0.886 on seeds 11009 and 11012, keep the share without the error. They now [keep it](training-times.md#understated-jobs-yield) with the error too.

@@ -2,14 +2,17 @@
 
 import pytest
 from msgspec.structs import replace
-from support.scheduling import create_boxes, create_task, create_workload
+from support.scheduling import create_boxes, create_task, create_workload, start_simulation
 
 from lomara.protocol.link import GrantLeases
+from lomara.scheduling.ledger import Ledger
+from lomara.scheduling.understatement import update_yielding
 from lomara.simulation.virtual.simulator import Simulator
 from lomara.simulation.workload import Dataset, WorkloadEvent
 from lomara.verification.report import create_report
 
 TRAIN_SECONDS = 200
+UNFINISHABLE_MISS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="7.390")
 
 
 class FixedDurationSimulator(Simulator):
@@ -159,3 +162,72 @@ def test_new_task_keeps_its_share_after_a_failover_during_an_understated_tasks_f
     events = FixedDurationSimulator(workload).run()
 
     assert create_report(events, include_bound=False).tasks["task"].worst_share >= 0.9
+
+
+class SlowTenantSimulator(Simulator):
+    """The leases of `tenants` train for 4 times their train_seconds."""
+
+    def __init__(self, workload, tenants):
+        super().__init__(workload)
+        self._tenants = tenants
+
+    def _deliver(self, cell, order):
+        if isinstance(order, GrantLeases) and order.terms.tenants[0] in self._tenants:
+            terms = replace(order.terms, train_seconds=4 * order.terms.train_seconds)
+            order = replace(order, terms=terms)
+        super()._deliver(cell, order)
+
+
+def create_contested_workload(train_seconds, round_seconds, other_round_seconds, speed_sigma):
+    """A lease of `other` takes 240 s, which leaves it little slack for a suspension."""
+    tasks = [
+        create_task("other", train_seconds=60, round_seconds=other_round_seconds),
+        create_task("task", train_seconds=train_seconds, round_seconds=round_seconds),
+    ]
+    return create_workload([create_boxes(30, 1)], tasks, 1500, speed_sigma=speed_sigma)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    "settings",
+    [
+        (45, 90, 120, 0.0),
+        (90, 180, 120, 0.0),
+        (45, 90, 80, 0.2),
+        (60, 60, 120, 0.2),
+        pytest.param((45, 90, 80, 0.0), marks=UNFINISHABLE_MISS),
+    ],
+)
+def test_understated_task_yields_to_a_task_that_needs_every_box(settings):
+    simulator = SlowTenantSimulator(create_contested_workload(*settings), {"other"})
+    tasks = create_report(simulator.run(), include_bound=False).tasks
+
+    assert tasks["task"].worst_share >= 0.9
+    assert tasks["other"].version_count >= 8
+
+
+@pytest.mark.parametrize(
+    ("tenants", "expected"), [({"other"}, {"other"}), ({"other", "task"}, set()), (set(), set())]
+)
+def test_only_an_understated_task_yields_and_only_to_a_correct_one(tenants, expected):
+    simulator = SlowTenantSimulator(create_contested_workload(60, 120, 120, 0.2), tenants)
+    yielding_names = set()
+    for time in range(500, 1000, 10):
+        simulator.run_until(time)
+        jobs = simulator.controller.scheduler.jobs
+        yielding_names |= {name for name, job in jobs.items() if job.is_yielding}
+
+    assert yielding_names == expected
+
+
+@pytest.mark.parametrize(("slot_count", "expected"), [(3, False), (5, True)])
+def test_understated_job_yields_only_above_its_declared_fraction_of_the_share(slot_count, expected):
+    """It trains 4 times as long as it declares, so that fraction of 16 slots is 4."""
+    simulator = start_simulation(create_contested_workload(60, 120, 120, 0.0))
+    other, task = jobs = list(simulator.controller.scheduler.jobs.values())
+    other.training_time.seconds, other.ledger, task.lag_seconds = 240.0, Ledger(0.0), 30.0
+    other.ledger.set_entitlement(16, 0.0)
+    other.ledger.add_slots(slot_count, 0.0)
+    update_yielding(jobs, 600.0)
+
+    assert other.is_yielding == expected

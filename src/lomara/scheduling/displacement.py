@@ -66,7 +66,7 @@ class Displacement(Struct):
             previous = packing.works
             losers = [work for work in default.works if work not in packing.works]
             if is_starving:
-                losers = [work for work in losers if not self._is_overrun(work)]
+                losers = [work for work in losers if not self._is_revocable(work)]
             if packing.value > default.value or (is_starving and all(map(is_above_floor, losers))):
                 is_urgent = challenger.held or lag > policy.FLOOR_LAG_SECONDS
                 margin = policy.ESTIMATE_TOLERANCE if is_urgent else policy.SAFE_MARGIN
@@ -90,8 +90,13 @@ class Displacement(Struct):
                 options[0][0].job.conflicts.update(work.job.job.tasks)
         return self._backfill(next((w for w in challengers if w.held), challengers[0])), []
 
-    def _is_overrun(self, work: Work) -> bool:
-        return work.held is not None and is_overrun(self.box, work.held, self.now)
+    def _is_revocable(self, work: Work) -> bool:
+        """Return whether a starving job may end the lease, whatever the lag of the lease's job."""
+        if work.held is None:
+            return False
+        if work.job.is_yielding and work.job.is_pending and work.held.lease.train:
+            return work.estimate_seconds(self.empty.uplink_mbps) >= policy.HORIZON_SECONDS
+        return is_overrun(self.box, work.held, self.now)
 
     def _can_run(
         self, packing: Packing, margin: float, revoked: tuple[Work, ...] = (), reserve: float = 0.0
@@ -124,8 +129,8 @@ class Displacement(Struct):
             for work in losers
             if work.held and work.held.lease.train
         ]
-        if overruns := [work for work in losers if self._is_overrun(work)]:
-            return overruns
+        if revocable := [work for work in losers if self._is_revocable(work)]:
+            return revocable
         revoked, cost, job = [], 0.0, challenger.job
         excess_lag = max(job.lag_seconds * job.lag_factor - policy.FLOOR_LAG_SECONDS, 0.0)
         min_share = max(policy.TARGET_SHARE - excess_lag / WINDOW_SECONDS, policy.MIN_VICTIM_SHARE)

@@ -117,6 +117,7 @@ class JobState:
         self.elastic_lag = 0.0  # The part of project_elastic_lag that its present slots leave out.
         self.ending_slot_count = 0  # Of its uploads, after which no lease can enter the round.
         self.target_slot_count = self.priority = 0.0
+        self.is_yielding = False  # See update_yielding.
         self.starvation_time = math.inf  # When it will have been under its floor for too long.
 
         # For dispatch.

@@ -224,6 +224,8 @@ def update_priority(job: JobState, now: float) -> None:
     lag *= job.lag_factor
     if job.is_owed_max_leases and not job.is_synchronous:  # It can never repay a shortfall.
         lag += policy.MAX_LEASES_LAG_SECONDS
+    if job.is_yielding:
+        lag = min(lag, policy.FLOOR_LAG_SECONDS)
     if not job.is_pending:  # The leases of a paused or finished job go last.
         lag = -WINDOW_SECONDS
     job.projected_lag = lag

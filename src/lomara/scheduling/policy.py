@@ -21,6 +21,8 @@ MAX_LEASES_LAG_SECONDS = 5.0
 MAX_LAG_SECONDS = 60.0
 # A job that has been under its floor for this long displaces any job that stays above its own.
 STARVATION_SECONDS = 4.0
+# A job is understated if its median training takes over this many times its train_seconds.
+MAX_TRAINING_FACTOR = 2.0
 # A running lease counts this many times its job's priority.
 RUNNING_FACTOR = 8.0
 # An evaluation counts this many times its job's priority, since no other box can take it.

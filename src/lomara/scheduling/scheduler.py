@@ -22,6 +22,7 @@ from lomara.scheduling.planner import list_claims
 from lomara.scheduling.preferences import Preferences
 from lomara.scheduling.scan_timer import ScanTimer
 from lomara.scheduling.training_time import SavedTrainingTime
+from lomara.scheduling.understatement import update_yielding
 
 FORMAT_VERSION = 1
 # Lags are updated this often, and DRF and the preferences every SAMPLE_SECONDS.
@@ -220,6 +221,7 @@ class Scheduler(SchedulingObserver):
         for job in jobs:
             job.update_times(self.state)
         update_contention(jobs, planner.capacity[0])
+        update_yielding(jobs, now)
         lag.update_peer_waits(jobs, now)
         for job in jobs:
             lag.update_lag(job, elapsed, now)
