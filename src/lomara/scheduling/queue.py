@@ -177,21 +177,26 @@ def _is_contending(job: JobState, now: float) -> bool:
 
 def _may_displace(box: BoxState, jobs: Sequence[JobState], now: float) -> bool:
     """`jobs` are sorted by falling priority."""
-    least = math.inf
+    least, has_suspended_lease = math.inf, False
     for held in box.leases.values():
-        if held.uplink_mbps and held.job.priority < least:
+        if not held.uplink_mbps:
+            has_suspended_lease = True
+        elif held.job.priority < least:
             least = held.job.priority
     factor = policy.RUNNING_FACTOR / (box.box.free_slot_count + 1)
     starving_limit = least if least <= FLOOR_PRIORITY else least * factor
     limit = math.inf if now < box.retry_time else least * factor
+    is_offered = box.group.offered.item  # The jobs that lag most tend to be offered by few boxes.
     for job in jobs:
         if job.priority <= (starving_limit if now >= job.starvation_time else limit):
             if job.projected_lag <= policy.FLOOR_LAG_SECONDS or job.priority <= starving_limit:
                 return False
-        elif job.is_open and box.is_available(job):
+        elif job.is_open and is_offered(job.index) and box.is_available(job):
             seconds = estimate_train_seconds(box, job) * job.job.spec.min_work_fraction
             if now + seconds < job.finish_time or job.is_round_late(now):
                 return True
-        elif (own := box.leases.get(job.job.leases.get(box.box.name, ""))) and not own.uplink_mbps:
-            return True
+        elif has_suspended_lease:
+            own = box.leases.get(job.job.leases.get(box.box.name, ""))
+            if own and not own.uplink_mbps:
+                return True
     return False
