@@ -1,10 +1,12 @@
 from itertools import compress
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 from support.scheduling import create_boxes, create_task, create_workload, start_simulation
 
 from lomara.scheduling import entitlement, planner
+from lomara.scheduling.drf import Claim
 from lomara.simulation.population import Population
 from lomara.simulation.virtual.generator import generate_workload
 from lomara.simulation.workload import Scale, load_workload
@@ -123,3 +125,26 @@ def test_entitlement_after_a_burst_of_submissions(name, monkeypatch):
     tasks = [replace(task, start_seconds=1 + index / 4) for index, task in enumerate(tasks)]
     entitlements = get_entitlements(create_workload([boxes], tasks), 4)
     assert entitlements == pytest.approx(expected, abs=0.01)
+
+
+def test_estimate_passes_on_what_the_tasks_of_a_rare_dataset_cannot_use():
+    workload = create_workload([create_boxes(120, slot_count=1)], [create_task("task")])
+    fleet = start_simulation(workload, 1).controller.scheduler.fleet.take_snapshot()
+    datasets = ["rare", "rare", "common", "common"]
+    claims = [Claim(index, tenant, 1, 1) for index, tenant in enumerate("abac")]
+    maximums = np.array([12.0, 12.0, 120.0, 120.0])
+
+    estimates = planner.estimate_shared_entitlements(fleet, datasets, claims, maximums)
+
+    assert estimates == pytest.approx([4, 8, 52, 56])
+
+
+def test_new_jobs_get_a_solution_although_earlier_ones_used_up_its_budget(monkeypatch):
+    # Each solution then takes the budget of several minutes, as with 200 tasks on 12 datasets.
+    monkeypatch.setattr(entitlement, "_SECONDS_PER_VARIABLE", 0.1)
+    first = create_task("first", compute_units=3)
+    second = create_task("second", compute_units=3, start_seconds=10)
+    workload = create_workload([create_boxes(40)], [first, second])
+
+    # The estimate is 40 each, but two such leases cannot share a box.
+    assert get_entitlements(workload, 15) == pytest.approx([20, 20], abs=0.01)

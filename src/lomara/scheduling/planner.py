@@ -1,5 +1,6 @@
 """Keeps every task's entitlement current, within a bounded time per call."""
 
+from collections import defaultdict
 from collections.abc import Callable, Generator, Sequence
 from typing import Protocol
 
@@ -21,6 +22,11 @@ MAX_PAUSE_SECONDS = 0.1
 # Solutions take at most this fraction of the time, after a first burst.
 MAX_SOLVER_DUTY = 0.005
 MAX_SOLUTION_AGE_SECONDS = 60.0
+# An estimate can be far off for a new job. So once the jobs have stayed the same
+# for this many real seconds, their first solution has a larger budget, whose burst lasts this long.
+STABLE_JOBS_SECONDS = 1.5
+MAX_FIRST_SOLUTION_DUTY = 0.05
+FIRST_SOLUTION_BURST_SECONDS = 200.0
 
 
 def list_claims(state: ClusterState, consumers: Sequence[Sequence[str]]) -> list[Claim]:
@@ -43,6 +49,31 @@ def estimate_entitlements(
         return maximums
     demands, minimums = np.ones((len(maximums), 1)), np.zeros(len(maximums))
     return drf.compute_drf_allocation(np.array([slot_count]), demands, claims, minimums, maximums)
+
+
+def estimate_shared_entitlements(
+    fleet: FleetSnapshot, datasets: Sequence[str], claims: Sequence[Claim], maximums: FloatArray
+) -> FloatArray:
+    """Also keep the tasks of each dataset within the slots of the boxes that hold it.
+
+    `datasets` has each consumer's. That a box holds several datasets is ignored.
+    """
+    slot_counts = np.bincount(
+        fleet.group_indices, fleet.slot_counts * fleet.get_weights(), len(fleet.groups)
+    )
+    weights = drf.compute_effective_weights(claims, maximums > 0)
+    consumers_by_dataset = defaultdict(list)
+    for index, dataset in enumerate(datasets):
+        consumers_by_dataset[dataset].append(index)
+    limits = maximums.copy()
+    for dataset, consumers in consumers_by_dataset.items():
+        if len(consumers) == 1:  # Its maximum is within the dataset's slots.
+            continue
+        capacity = float(slot_counts @ fleet.offer_index.find_offering(dataset, lambda _: True))
+        if 0 < capacity < min(maximums[consumers].sum(), slot_counts.sum()):
+            own_claims = [Claim(i, "", 1.0, x + 1e-12) for i, x in enumerate(weights[consumers])]
+            limits[consumers] = estimate_entitlements(capacity, own_claims, maximums[consumers])
+    return estimate_entitlements(float(slot_counts.sum()), claims, limits)
 
 
 class PlannedFleet(Protocol):
@@ -70,6 +101,7 @@ class Planner:
         self.inherited_slot_counts: dict[str, float] = {}
         self._solver: Generator[float, None, None] | None = None
         self._solution_time = self._resume_time = self._program_time = -np.inf
+        self._first_program_time = -np.inf  # Like _program_time, for MAX_FIRST_SOLUTION_DUTY.
         self._box_counts = self._solved_box_counts = np.zeros(0)  # Being solved, and solved.
 
     @property
@@ -90,6 +122,8 @@ class Planner:
                 budget -= seconds
                 start_time = max(self._program_time, now - MAX_SOLUTION_AGE_SECONDS)
                 self._program_time = start_time + seconds / MAX_SOLVER_DUTY
+                start_time = max(self._first_program_time, now - FIRST_SOLUTION_BURST_SECONDS)
+                self._first_program_time = start_time + seconds / MAX_FIRST_SOLUTION_DUTY
 
     def get_scales(self) -> FloatArray:
         """Return each job's online boxes over those for which its entitlement was solved."""
@@ -165,7 +199,8 @@ class Planner:
         fractions = weights / np.bincount(indices, weights)[indices] if tasks else weights
         maximums = fractions * [job.supply.slot_count * job.is_pending for job in tasks.values()]
         maximums *= [not job.is_waiting for job in tasks.values()]
-        estimates = estimate_entitlements(self.capacity[0], claims, maximums)
+        datasets = [job.job.spec.dataset for job in tasks.values()]
+        estimates = estimate_shared_entitlements(fleet, datasets, claims, maximums)
         inherited, self.inherited_slot_counts = self.inherited_slot_counts, {}
         for (name, job), fraction, estimate in zip(
             tasks.items(), fractions, estimates, strict=True
@@ -175,7 +210,8 @@ class Planner:
         if is_urgent:
             corrections = [self._corrections.get(name, 1.0) for name in tasks]
             self._adopt(list(tasks), np.minimum(estimates * corrections, maximums))
-            self._resume_time = resume_time
+            first_time = max(self._first_program_time, state.get_time_after(STABLE_JOBS_SECONDS))
+            self._resume_time = min(resume_time, first_time)
             yield 0.0
         if uses_old_table:
             yield from self._solve(is_urgent=False)
