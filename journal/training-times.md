@@ -88,7 +88,7 @@ Seeds 12000 to 12035 were not used for tuning. The shares are means, and the upd
 | Their worst share; worst useful share; updates | 0.925; 0.816; 6,120 | 0.943; 0.837; 6,151 |
 | The understating tenant: mean of its tasks' worst shares; updates | 0.844; 1,101 | 0.799; 1,060 |
 
-Seeds 11000 to 11019 rose from 18 to 20 of 20, with a least share of 0.932. Of 12 workloads of two tasks on 30 boxes, the neighbour kept its share in 2 and now does in 11.
+The remaining miss, seed 12034, gets 0.914 without the error, and its cause was not examined. Seeds 11000 to 11019 rose from 18 to 20 of 20, with a least share of 0.932. Of 12 workloads of two tasks on 30 boxes, the neighbour kept its share in 2 and now does in 11.
 There the understated task's share falls as far as 0.11, and it loses up to 42% of its updates. The twelfth is [open](bugs/bug-7.390-understated-task-takes-a-share.md).
 
 No job of `consortium` at a tenth of the fleet ever yields, with native or `quantized` updates, so its schedule is unchanged. The rule takes 0.1% of that simulation's CPU time.
@@ -105,6 +105,8 @@ The least shares over 20 seeds, which served for tuning. The first task is chang
 
 The limit on the lag was built and reverted. The seed that it gained was lost again with the next change of the estimates,
 and it moves more of the cost to the others. The present rule already leaves them their shares.
+
+On 20 new seeds the others kept theirs in every run: at least 0.925 beside 4 changes, and 0.920 beside endless ones. With 4 changes the task itself missed once, with 0.893.
 
 ## Tests that one seed decided
 

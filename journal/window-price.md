@@ -46,6 +46,26 @@ No other mechanism moved the mean of all runs by two standard errors, nor did th
 
 So nothing was deleted. A smaller scheduler needs elastic leases by default, or giving up those cases.
 
+## Five mechanisms, one at a time
+
+With queued grants and training times for each box, five of the larger mechanisms were switched off again, under the running balance. The generated workloads are the first from seed 13000 with
+at most 250 boxes, cut to 1,000 s. The synchronous ones have 2 to 4 tasks on 40 boxes. Each cell has the mean worst share (limited to 0.96), the mean worst useful share, and the change of the updates an hour.
+That change covers only the 6 or 5 workloads of a generated column in which every task has updates.
+
+| Switched off | 8 generated | 8 without suspension | 12 synchronous | 14 extreme | A test that then fails |
+| --- | --- | --- | --- | --- | --- |
+| Nothing | 0.955, 0.903 | 0.945, 0.902 | 0.888, 0.889 | 0.883, 0.803 | |
+| Placement by the program's prices | 0.955, 0.915, -0.3% | 0.947, 0.892, -0.2% | Equal | 0.882, 0.801, +3.5% | `suspended-lease-on-throttled-link`: 0.893 for 0.918 |
+| Grace periods and overtime | 0.954, 0.901, -0.5% | Equal | Equal | 0.874, 0.785, +5.9% | The same: 0.882 |
+| Idle slots | 0.955, 0.902, 0.0% | 0.946, 0.890, +0.6% | 0.872, 0.876, +0.4% | 0.872, 0.782, +0.1% | `test_box_without_room_keeps_a_slot_until_the_receipt` |
+| Contention of synchronous jobs | Equal | Equal | 0.863, 0.866, -1.1% | Not run | `test_equal_synchronous_tasks_stay_in_phase_despite_jitter` |
+| Phases: common extensions, peer waits, overlaps and `_blocks_round` | Equal | Equal | 0.878, 0.881, -3.2% | Not run | The same |
+
+The standard error of a change in the share is up to 0.012 in the last two columns, and 0.003 in the first two. Each switch ran with two or three of the test files.
+
+Nothing was deleted, since each switch fails a test. Placement has the weakest case: no mean share fell by more than 0.001 without it, and the workload that fails was chosen for grace periods.
+`test_large_compute_slices_go_to_the_boxes_with_more_compute_per_slot` also passes without it. These fleets are small, and it was not switched off in `consortium`.
+
 ## Rounds stay in phase
 
 That fall showed the cause of the bad seeds of `all-synchronous`. Its tasks with long leases share one `round_seconds`, and get their slots from each

@@ -18,3 +18,6 @@ Beside the task it is owed a little less, and gets 0.871 under a bound of 0.913.
 ## Later
 
 With [training times for each box and task](../training-times.md) the 10 boxes still miss, also without `target_updates`: 0.884 without the key, 0.871 with it, and 0.866 for the neighbour alone. On three other seeds the key cost the neighbour 0.010 to 0.022, and it got about what it gets alone. The remedy is a longer lease on a fast box.
+
+On 40 further workloads of two tasks on 10 to 40 boxes, the neighbour kept its share in all, with the key (at least 0.918) and without it (0.932). The task itself got at least 0.948.
+The key still cost the neighbour up to 0.13 of a surplus, so it can decide a marginal workload.

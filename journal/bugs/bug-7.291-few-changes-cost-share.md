@@ -8,3 +8,4 @@
 - **Cost:** Beside a task that is changed every 20 to 100 s without end, the others' worst share in 18 simulations fell from 0.972 to 0.918.
 - **Open:** The third workload gives 0.886, against 0.926 before 7.271's fix. It is an expected failure. A limit of 7.5% left another task 0.893 beside endless changes. Without a limit, 7.271 returns.
 - **Follow-up (a new tester, a model):** On a real cluster with 30 simulated boxes at ten times the speed, a task that was changed four times got 0.961, and the other two 1.009 and 1.011.
+- **Isolation:** on [20 new seeds](../training-times.md#repeated-changes) only the changed task ever missed its share.
