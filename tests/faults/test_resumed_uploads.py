@@ -186,6 +186,27 @@ async def test_lease_outlasts_its_deadline_by_the_time_that_its_worker_lost(star
         await assert_update_is_published(client, host)
 
 
+async def test_resumed_upload_gets_further_checkpoints(start_cluster):
+    injector, host = start_cluster(), HeldHost(UPDATE)
+    cluster = injector.cluster
+    host.may_upload.set()
+    async with contextlib.AsyncExitStack() as stack:
+        box = await start_box(stack, cluster, "sim-0", get_mbps(UPLOAD_SECONDS), host)
+        submit_task(stack.enter_context(cluster.create_client()), MODEL, min_updates=1)
+        await wait_until(lambda: host.grants)
+        node = find_upload_node(cluster, host)
+        directory = cluster.get_node_directory(node)
+        await wait_until(lambda: count_saved_bytes(directory) > 0.4 * len(UPDATE), timeout=90)
+        box.uplink.mbps /= 4  # So that no other worker gets more of it during the restart.
+
+        await asyncio.to_thread(cluster.kill_nodes, [node])
+        restored_bytes = count_saved_bytes(directory)
+        cluster.start_node(node)
+
+        await wait_until(lambda: count_saved_bytes(directory) > restored_bytes, timeout=120)
+        assert count_saved_bytes(directory) < len(UPDATE)
+
+
 async def test_deadline_stands_still_with_the_clusters_time(start_cluster):
     """Otherwise the box ends a suspended lease before the scheduler resumes it."""
     injector, host, outage_seconds = start_cluster(), HeldHost(UPDATE), 8

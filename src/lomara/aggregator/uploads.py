@@ -33,7 +33,8 @@ TICKET_GRACE_SECONDS = 5.0
 _ANSWER_PENDING_SECONDS = 1.5
 # Real seconds. An upload that ends sooner gets no checkpoint: a restart takes as long as it does.
 MIN_CHECKPOINT_AGE_SECONDS = 5.0
-# Real seconds of such an upload that may wait in its socket, where no checkpoint covers them.
+# Real seconds of such an upload that may wait in its socket, and in a file's write buffer. No
+# checkpoint covers those.
 _MAX_UNREAD_SECONDS = 2.0
 # Real seconds past its ticket's expiry for which a checkpoint is kept. Cluster time stands still
 # while the cluster is down.
@@ -405,6 +406,7 @@ class UploadReceiver:
         rate = self._get_upload_rate(upload.ticket)
         if upload.slot.size > MIN_CHECKPOINT_AGE_SECONDS * rate:
             connection.max_unread_bytes = max(mmap.PAGESIZE, int(_MAX_UNREAD_SECONDS * rate))
+            upload.slot.max_unwritten_bytes = connection.max_unread_bytes
 
         def consume_part(part: memoryview) -> None:
             load.record_bytes(len(part), is_upload=True)

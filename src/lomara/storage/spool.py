@@ -68,6 +68,8 @@ class Slot(ABC):
         self.size = size
         self.received_bytes = 0
         self.is_verified = True  # False while its bytes are those of an earlier process.
+        # No checkpoint covers the bytes in a file's write buffer. At least a page.
+        self.max_unwritten_bytes = _MAX_CHUNK_BYTES
 
     @abstractmethod
     async def verify(self, consume: Consumer) -> None:
@@ -306,10 +308,10 @@ class Spool:
         return min(equal_bytes, spare_bytes // _SPARE_MEMORY_DIVISOR, _MAX_CHUNK_BYTES)
 
     @contextlib.contextmanager
-    def _hold_write_buffer(self, upload_size: int) -> Iterator[memoryview]:
+    def _hold_write_buffer(self, slot: Slot) -> Iterator[memoryview]:
+        max_size = min(max(self._get_max_chunk_size(), MIN_CHUNK_BYTES), slot.max_unwritten_bytes)
         # Powers of two let uploads reuse each other's buffers.
-        chunk_size = 1 << (max(self._get_max_chunk_size(), MIN_CHUNK_BYTES).bit_length() - 1)
-        buffer = self._buffers.allocate(min(upload_size, chunk_size))
+        buffer = self._buffers.allocate(min(slot.size, 1 << (max_size.bit_length() - 1)))
         self._count_write_buffers(1, len(buffer))
         try:
             yield buffer
@@ -467,7 +469,7 @@ class _FileSlot(Slot):
 
     async def receive(self, connection: Connection, consume: Consumer) -> None:
         while (offset := self.received_bytes) < self.size:
-            with self._spool._hold_write_buffer(self.size) as buffer:
+            with self._spool._hold_write_buffer(self) as buffer:
                 # After a resumption, a short chunk aligns the later ones for direct I/O.
                 size = -offset % mmap.PAGESIZE or len(buffer)
                 try:
