@@ -29,6 +29,8 @@ from lomara.transport.pool import ConnectionPool, expect_reply, receive_reply
 from lomara.transport.server import send_pending_frames
 from lomara.transport.stream import NODE_STREAM_WEIGHT
 
+MAX_ATTEMPT_COUNT = 8  # Of concurrent handshakes with one worker.
+
 
 class NodeTransferClient:
     """Each call is one attempt, which raises OSError or LomaraError. storage.peers retries."""
@@ -39,6 +41,7 @@ class NodeTransferClient:
             timeout_seconds=MIN_PEER_TIMEOUT_SECONDS,
             max_idle_count=256,
             stream_weight=NODE_STREAM_WEIGHT,
+            max_attempt_count=MAX_ATTEMPT_COUNT,
         )
 
     @property

@@ -1,10 +1,13 @@
 """Outgoing bulk connections, kept alive between requests."""
 
 import asyncio
+import math
 import ssl
 import time
+from collections import deque
 from collections.abc import Callable, Iterator
-from contextlib import AbstractAsyncContextManager, contextmanager, nullcontext
+from contextlib import AbstractAsyncContextManager, contextmanager, nullcontext, suppress
+from dataclasses import dataclass, field
 from typing import TypeVar
 
 import msgspec
@@ -39,12 +42,30 @@ def expect_reply(reply: AnyReply, expected_type: type[_Expected]) -> _Expected:
     return reply
 
 
+@dataclass
+class _ConnectQueue:
+    """The connection attempts to one address, and the requests that wait behind them."""
+
+    attempt_count: int = 0
+    waiters: deque[asyncio.Future[None]] = field(default_factory=deque)
+    progress_time: float = -math.inf  # When the last handshake or request there was complete.
+
+    def wake_waiter(self) -> None:
+        while self.waiters:
+            if not (waiter := self.waiters.popleft()).done():
+                waiter.set_result(None)
+                return
+
+
 class ConnectionPool:
     """Keeps up to max_idle_count finished connections for later requests, and all recent ones.
 
     `proxy` is the http:// URL of a CONNECT proxy, optionally with a user and a password.
     `local_host` is the source address of its connections. Each connection attempt runs inside
     `connect_limiter()`, and its timeout starts there.
+
+    While an address has max_attempt_count attempts, a request waits for one to end, or for an idle
+    connection. A burst would otherwise queue so many handshakes at a busy server that all time out.
     """
 
     def __init__(
@@ -57,6 +78,7 @@ class ConnectionPool:
         local_host: str | None = None,
         connect_limiter: ConnectLimiter = nullcontext,
         stream_weight: int = 1,
+        max_attempt_count: float = math.inf,
     ) -> None:
         self.ssl_context = ssl_context
         self.timeout_seconds = timeout_seconds
@@ -65,6 +87,8 @@ class ConnectionPool:
         self._local_host = local_host
         self._connect_limiter = connect_limiter
         self._stream_weight = stream_weight
+        self._max_attempt_count = max_attempt_count
+        self._queues: dict[str, _ConnectQueue] = {}  # By address, while it has attempts or waiters.
         # The address and the time of the last use, least recently used first.
         self._idle: dict[Connection, tuple[str, float]] = {}
         self._active: dict[Connection, str] = {}
@@ -79,15 +103,47 @@ class ConnectionPool:
         if channel is not None:
             connection = Connection(channel)
             return connection, await self._exchange(connection, address, request)
-        for connection in reversed(self._idle):
-            if self._idle[connection][0] == address:
-                del self._idle[connection]
-                try:
-                    return connection, await self._exchange(connection, address, request)
-                except ConnectionError:
-                    break  # The server closed it while it was idle.
-        connection = await self._connect(address)
+        if idle := self._take_idle_connection(address):
+            with suppress(ConnectionError):  # The server closed it while it was idle.
+                return idle, await self._exchange(idle, address, request)
+        connection = await self._acquire_connection(address)
         return connection, await self._exchange(connection, address, request)
+
+    def _take_idle_connection(self, address: str, min_time: float = -math.inf) -> Connection | None:
+        """Return the last one that was released, unless that was before min_time."""
+        for connection in reversed(self._idle):
+            idle_address, use_time = self._idle[connection]
+            if idle_address == address and use_time >= min_time:
+                del self._idle[connection]
+                return connection
+        return None
+
+    async def _acquire_connection(self, address: str) -> Connection:
+        """Return a new or a just released connection. Time out if no request there progresses."""
+        queue = self._queues.setdefault(address, _ConnectQueue())
+        start_time, timeout_seconds = time.monotonic(), self.timeout_seconds
+        try:
+            while queue.attempt_count >= self._max_attempt_count:
+                queue.waiters.append(waiter := asyncio.get_running_loop().create_future())
+                await waiter  # Each attempt has a timeout, and wakes a waiter.
+                queue = self._queues.setdefault(address, queue)
+                if connection := self._take_idle_connection(address, start_time):
+                    return connection
+                silent_seconds = time.monotonic() - max(start_time, queue.progress_time)
+                if (timeout_seconds := self.timeout_seconds - silent_seconds) <= 0:
+                    raise TimeoutError(f"no connection to {address} in {self.timeout_seconds:g} s")
+            queue.attempt_count += 1
+            try:
+                connection = await self._connect(address, timeout_seconds)
+            finally:
+                queue.attempt_count -= 1
+            queue.progress_time = time.monotonic()
+            return connection
+        finally:
+            if queue.attempt_count < self._max_attempt_count:
+                queue.wake_waiter()
+            if not (queue.attempt_count or queue.waiters) and self._queues.get(address) is queue:
+                del self._queues[address]
 
     @contextmanager
     def use(self, connection: Connection) -> Iterator[None]:
@@ -124,6 +180,9 @@ class ConnectionPool:
         if address is None or not connection.is_open:
             return
         self._idle[connection] = (address, now := time.monotonic())
+        if queue := self._queues.get(address):
+            queue.progress_time = now
+            queue.wake_waiter()
         while len(self._idle) > self._max_idle_count:
             oldest, (_, use_time) = next(iter(self._idle.items()))
             if now < use_time + _RECENT_USE_SECONDS:
@@ -138,8 +197,8 @@ class ConnectionPool:
             connection.send_header(request)
             return await receive_reply(connection)
 
-    async def _connect(self, address: str) -> Connection:
-        async with self._connect_limiter(), asyncio.timeout(self.timeout_seconds):
+    async def _connect(self, address: str, timeout_seconds: float) -> Connection:
+        async with self._connect_limiter(), asyncio.timeout(timeout_seconds):
             stream = await open_stream(
                 address, self.ssl_context, self.timeout_seconds, self._proxy, self._local_host
             )
