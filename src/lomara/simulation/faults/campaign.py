@@ -7,6 +7,7 @@ way. A fault that loses a disk starts only when the cluster has recovered comple
 import asyncio
 import contextlib
 import logging
+import math
 import random
 import re
 import time
@@ -28,6 +29,7 @@ logger = logging.getLogger(__name__)
 FAULT_SECONDS = (0.2, 4.0)
 GATEWAY_FAULT_SECONDS = (0.2, 8.0)  # Some outlast the gateway's session.
 RECOVERY_TIMEOUT_SECONDS = 90.0
+MAX_AWAITED_ROUND_SECONDS = 10.0  # A recovery includes a version, if some rounds are this short.
 FINAL_RECOVERY_SECONDS = 20.0  # No fault starts this close to the end of the run.
 INTERRUPTION_PROBABILITY = 0.4  # That the next fault starts before the cluster has recovered.
 MIN_GATEWAY_BOX_FRACTION = 0.95  # Of the online boxes, after a recovery.
@@ -191,9 +193,20 @@ class _CampaignRun:
         return (await self._injector.wait_for_leader()).under_replicated_blob_count == 0
 
     async def _has_version_since(self, cluster_time: float) -> bool:
-        with self._cluster.create_client(RECOVERY_TIMEOUT_SECONDS) as client:
-            reply = await asyncio.to_thread(client.list_recent_versions, cluster_time)
-        return bool(reply.versions)
+        """Only the running tasks with short rounds must publish in time."""
+
+        def check_tasks() -> bool:
+            with self._cluster.create_client(RECOVERY_TIMEOUT_SECONDS) as client:
+                tasks = [client.get_task(x.name) for x in client.list_tasks()]
+            max_seconds = self._clock.to_cluster_seconds(MAX_AWAITED_ROUND_SECONDS)
+            publish_times = [
+                task.latest.publish_time
+                for task in tasks
+                if task.status == "running" and task.spec.round_seconds <= max_seconds
+            ]
+            return max(publish_times, default=math.inf) > cluster_time
+
+        return await asyncio.to_thread(check_tasks)
 
 
 async def _wait_until(condition: Callable[[], Awaitable[bool]], problem: str) -> None:
