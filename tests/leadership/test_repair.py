@@ -4,8 +4,8 @@ from collections import Counter
 
 from support.leader import MODEL_ID, Leader
 
-from lomara.core.state import Round, StoredBlob, Sum
-from lomara.leadership.repair import AGGREGATION_SECONDS, COPY_TIMEOUT_SECONDS, MAX_COPY_COUNT
+from lomara.core.state import StoredBlob
+from lomara.leadership.repair import COPY_TIMEOUT_SECONDS, MAX_COPY_COUNT
 from lomara.protocol import link
 
 
@@ -53,19 +53,3 @@ def test_repeated_orders_go_to_one_worker_and_request_progress_reports():
     for _, order in deliveries:
         assert order.progress_seconds is not None
         assert order.progress_seconds <= COPY_TIMEOUT_SECONDS / 2
-
-
-def test_backlog_of_a_sealed_round_waits_for_its_aggregation_but_not_for_long():
-    leader = Leader()
-    state = leader.controller.state
-    sums = [Sum(f"0-{index}", index, index + 1, 1.0, []) for index in range(2 * MAX_COPY_COUNT)]
-    for blob_id in ["0-other", *(item.blob_id for item in sums)]:
-        state.blobs[blob_id] = StoredBlob(blob_id, "digest", 1000, {"a": 0.0}, 1)
-    job = state.jobs[state.tasks["task"].job]
-    job.sealed_round = Round(job.open_round.id - 1, 0.0, due_time=state.time, sums=sums)
-
-    first_orders = leader.collect_orders(link.CopyBlob, AGGREGATION_SECONDS - 1)
-    later_orders = leader.collect_orders(link.CopyBlob, 2)
-
-    assert {order.blob.id for order in first_orders} == {"0-other"}
-    assert len(later_orders) >= 2 * MAX_COPY_COUNT - 1

@@ -31,9 +31,6 @@ COPY_TIMEOUT_SECONDS = 10.0  # Without a CopyProgress.
 # Repair traffic in flight to one node.
 MAX_COPY_BYTES = 500 * 10**6
 MAX_COPY_COUNT = 128
-# For this long after a round is due, its sums are not repaired. Its aggregation replaces them all
-# sooner than they could be copied, and would compete with the copies.
-AGGREGATION_SECONDS = 10.0
 
 
 @dataclass
@@ -97,13 +94,6 @@ def _find_unspread(state: ClusterState, nodes: set[str]) -> list[StoredBlob]:
         if len(holders := nodes.intersection(blob.copies)) >= rule.copy_count
         and rule.count_missing_copies(holders, zone_count)
     ]
-
-
-def _list_aggregating_sums(state: ClusterState) -> set[str]:
-    """Return the blob IDs of the sums of the rounds that have just been sealed."""
-    min_time = state.get_time_after(-AGGREGATION_SECONDS)
-    rounds = filter(None, (job.sealed_round for job in state.list_active_jobs()))
-    return {item.blob_id for x in rounds if (x.due_time or 0.0) > min_time for item in x.sums}
 
 
 def _get_live_nodes(state: ClusterState) -> set[str]:
@@ -193,9 +183,6 @@ class Repairer:
             idle_seconds = 0.0 if blobs else IDLE_SCAN_INTERVAL_SECONDS
             self._next_idle_scan_time = state.get_time_after(idle_seconds)
             self._drop_ended_copies(workers_by_node)
-            if len(blobs) > MAX_COPY_COUNT:
-                aggregating_ids = _list_aggregating_sums(state)
-                blobs = [blob for blob in blobs if blob.id not in aggregating_ids]
             self._plan_copies(blobs, workers_by_node, usable_nodes)
 
     def _find_usable_nodes(self) -> set[str]:
