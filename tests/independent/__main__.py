@@ -111,6 +111,18 @@ def create_scenarios(seed: int) -> dict[str, Scenario]:
     }
     return {
         "operations": Scenario([*shuffle_faults(OPERATOR_FAULTS), *RESTORES], **learning),
+        # A round has one commit only if all of its leases upload, so few boxes misbehave.
+        "short_rounds": Scenario(
+            [*shuffle_faults(OPERATOR_FAULTS), *RESTORES],
+            box_count=5,
+            specs=[
+                spec | {"target_updates": "all", "max_staleness": 0, "round_seconds": 4}
+                for spec in create_learning_specs()
+            ],
+            capacity=FULL_CAPACITY,
+            behaviour_weights=BEHAVIOUR_WEIGHTS | {"normal": 300, "after_revoke": 30},
+            seed=seed,
+        ),
         # The faults outlast the updates that were in progress, and the timeout of a disk call.
         "partial": Scenario(
             shuffle_faults(PARTIAL_FAULTS),
@@ -281,6 +293,11 @@ def summarize_record(record: Record) -> Json:
         "site_receipt_counts": Counter(lease.site for lease in leases if lease.receipt_time),
         "read_count": len(record.reads),
         "version_count": sum(len(versions) - 1 for versions in record.versions.values()),
+        "one_commit_version_count": sum(
+            version.info["publish_time"] == version.info["due_time"]
+            for versions in record.versions.values()
+            for version in versions[1:]
+        ),
         "max_publish_lag_seconds": max(
             round(version.info["publish_time"] - version.info["due_time"], 1)
             for versions in record.versions.values()
