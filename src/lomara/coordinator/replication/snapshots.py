@@ -10,6 +10,8 @@ from lomara.leadership.controller import Controller
 from lomara.protocol.errors import LomaraError
 
 SNAPSHOT_INTERVAL_SECONDS = 20.0  # Real seconds.
+# The interval doubles from this many boxes, whose snapshot costs over 0.2 s of CPU time.
+LARGE_STATE_BOX_COUNT = 10_000
 MAX_MISSED_ROTATION_COUNT = 2
 
 logger = logging.getLogger(__name__)
@@ -31,7 +33,8 @@ class SnapshotWriter:
 
     def encode_if_due(self, controller: Controller, *, is_leader: bool = False) -> bytes | None:
         state = controller.state
-        interval = int(state.clock.to_real_seconds(state.time) / SNAPSHOT_INTERVAL_SECONDS)
+        seconds = SNAPSHOT_INTERVAL_SECONDS * (1 + (len(state.boxes) >= LARGE_STATE_BOX_COUNT))
+        interval = int(state.clock.to_real_seconds(state.time) / seconds)
         if interval == self._last_interval or (self._task and not self._task.done()):
             return None
         self._last_interval = interval

@@ -27,6 +27,8 @@ from lomara.protocol.link_pacing import get_frame_interval
 # times in the interval of paced batches.
 CLOCK_RESOLUTION_SECONDS = 0.004
 MAX_CLOCK_STEPS_PER_BATCH = 4
+# With this many jobs it happens once in that interval. Every replica repeats each step.
+ONE_CLOCK_STEP_JOB_COUNT = 200
 # Reports and requests get this much CPU time per batch, so that a burst never delays the heartbeat.
 BATCH_CPU_SECONDS = 0.08
 # The real seconds of a planning step, and of the pause for I/O before the next.
@@ -161,7 +163,8 @@ class Term:
 
     def _advance_time(self) -> None:
         state, now = self._controller.state, self.get_cluster_time()
-        resolution = max(CLOCK_RESOLUTION_SECONDS, self._batch_interval / MAX_CLOCK_STEPS_PER_BATCH)
+        fraction = max(1 / MAX_CLOCK_STEPS_PER_BATCH, len(state.jobs) / ONE_CLOCK_STEP_JOB_COUNT)
+        resolution = max(CLOCK_RESOLUTION_SECONDS, self._batch_interval * min(fraction, 1.0))
         if now >= state.get_time_after(resolution):
             self._controller.advance(now)
 
