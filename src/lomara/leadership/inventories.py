@@ -1,8 +1,7 @@
 """Comparing each node's disk with the state, which decides whose copies count."""
 
 import math
-from collections import defaultdict
-from collections.abc import Iterable
+from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 
 from lomara.core.commands import ReconcileCopies
@@ -181,8 +180,17 @@ class InventoryMonitor:
             and not self.describe_problem(node)
         }
 
-    def select_holders(self, blob: StoredBlob, nodes: Iterable[str]) -> set[str]:
-        return {node for node in nodes if self._disks[node].has_file(blob.id)}
+    def count_holders(self, blobs: list[StoredBlob], nodes: set[str]) -> Counter[frozenset[str]]:
+        """Count the blobs by those of `nodes` that have their file."""
+        blob_ids = {blob.id for blob in blobs}
+        absent_nodes = defaultdict(set)  # By blob ID.
+        for node in nodes:
+            disk = self._disks[node]
+            for blob_id in blob_ids - disk.file_ids:
+                if not disk.has_file(blob_id):
+                    absent_nodes[blob_id].add(node)
+        counts = Counter(frozenset(nodes - absent) for absent in absent_nodes.values())
+        return counts + Counter({frozenset(nodes): len(blobs) - len(absent_nodes)})
 
     def find_unverified_files(self) -> dict[str, list[str]]:
         """Return the nodes that have a file which is not a copy, by blob ID."""

@@ -1,6 +1,6 @@
 """Counting the copies of blobs, and restoring the missing ones."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 from itertools import chain
 
@@ -73,6 +73,14 @@ def estimate_redundancy(state: ClusterState) -> Redundancy:
         sum(live_nodes.isdisjoint(blob.copies) for blob in blobs),
         unspread_count=len(_find_unspread(state, storage_nodes)),
     )
+
+
+def group_blobs_by_copies(state: ClusterState) -> dict[tuple[str, ...], list[StoredBlob]]:
+    """Return the blobs by the nodes of their copies, of which there are few combinations."""
+    groups = defaultdict(list)
+    for blob in state.blobs.values():
+        groups[tuple(blob.copies)].append(blob)
+    return groups
 
 
 def _find_under_replicated(state: ClusterState, nodes: set[str]) -> list[StoredBlob]:
@@ -149,20 +157,22 @@ class Repairer:
         redundancy = Redundancy(0, 0, confirmed_nodes=confirmed_nodes)
         rule = CopyRule(state.copy_count, state.zones)
         zone_count = rule.count_zones(usable_nodes - set(state.draining_nodes))
-        for blob in state.blobs.values():
-            nodes = inventories.select_holders(blob, confirmed_nodes.intersection(blob.copies))
-            if state.zones and len(zones := rule.get_zones(nodes)) <= 1:
-                redundancy.confined_counts.update(zones or rule.get_zones(blob.copies))
-            nodes &= counted_nodes
-            if len(nodes) < state.copy_count:
-                redundancy.under_replicated_count += 1
-                if usable_nodes.isdisjoint(blob.copies):
-                    redundancy.unavailable_count += 1
-                    holders = {*blob.copies, *unverified.get(blob.id, ())}
+        for copies, blobs in group_blobs_by_copies(state).items():
+            holder_counts = inventories.count_holders(blobs, confirmed_nodes.intersection(copies))
+            for nodes, count in holder_counts.items():
+                if state.zones and len(zones := rule.get_zones(nodes)) <= 1:
+                    zones = zones or rule.get_zones(copies)
+                    redundancy.confined_counts.update(dict.fromkeys(zones, count))
+                if len(counted := counted_nodes & nodes) < state.copy_count:
+                    redundancy.under_replicated_count += count
+                elif zone_count > 1 and rule.count_missing_copies(counted, zone_count):
+                    redundancy.unspread_count += count
+            if usable_nodes.isdisjoint(copies):
+                redundancy.unavailable_count += len(blobs)
+                for blob in blobs:
+                    holders = {*copies, *unverified.get(blob.id, ())}
                     redundancy.last_copy_counts.update(holders)
                     redundancy.former_copy_counts.update(set(blob.former_holders) - holders)
-            elif zone_count > 1 and rule.count_missing_copies(nodes, zone_count):
-                redundancy.unspread_count += 1
         return redundancy
 
     def plan(self, workers: dict[str, Worker]) -> None:

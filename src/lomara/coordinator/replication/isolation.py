@@ -12,6 +12,8 @@ from lomara.runtime.backoff import Backoff
 
 # Real seconds.
 CHECK_INTERVAL_SECONDS = 1.0
+# Between scans of the blobs, while it reaches a holder of each and the nodes stay the same.
+IDLE_SCAN_SECONDS = 5.0
 # For a site's gateways. An election interrupts every site, so one site cannot cause them often.
 MIN_SITE_ISOLATION_SECONDS = 15.0
 MAX_SITE_ISOLATION_SECONDS = 3600.0
@@ -26,10 +28,12 @@ async def resign_when_isolated(
     """
     timing = driver.controller.timing
     timeout = Backoff(timing.min_isolation_seconds, timing.max_isolation_seconds)
-    isolated_seconds = 0.0
+    isolated_seconds = unscanned_seconds = 0.0
+    sufficient_nodes: set[str] | None = None  # At the last scan, these had a copy of every blob.
     while True:
         await asyncio.sleep(CHECK_INTERVAL_SECONDS)
         previous_seconds, isolated_seconds = isolated_seconds, 0.0
+        unscanned_seconds += CHECK_INTERVAL_SECONDS
         if not driver.is_leader:
             continue
         nodes = _find_storage_nodes(driver.controller)
@@ -37,7 +41,11 @@ async def resign_when_isolated(
         copy_count = state.copy_count
         can_store = len(nodes - find_failing_nodes(driver.controller)) >= copy_count
         # Workers read only from the nodes that have a session with the leader.
-        holders = {x for b in state.blobs.values() if nodes.isdisjoint(b.copies) for x in b.copies}
+        holders: set[str] = set()
+        if nodes != sufficient_nodes or unscanned_seconds >= IDLE_SCAN_SECONDS:
+            blobs = state.blobs.values()
+            holders = {x for blob in blobs if nodes.isdisjoint(blob.copies) for x in blob.copies}
+            sufficient_nodes, unscanned_seconds = None if holders else nodes, 0.0
         # Receipts would rest on one zone, although one of these nodes runs in a second.
         rule = CopyRule(copy_count, state.zones)
         second_zone_nodes = {

@@ -21,7 +21,7 @@ from lomara.core.state import ClusterState, Worker
 from lomara.core.tasks.recovery import needs_recovery
 from lomara.leadership.controller import Controller
 from lomara.leadership.credits import UNLIMITED_CREDITS, Account
-from lomara.leadership.repair import estimate_redundancy
+from lomara.leadership.repair import estimate_redundancy, group_blobs_by_copies
 from lomara.protocol import api
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.versions import UNKNOWN_VERSION
@@ -46,10 +46,9 @@ def summarize_cluster(
     blob_counts: Counter[str] = Counter()
     blob_bytes: Counter[str] = Counter()
     draining_nodes = set(state.draining_nodes)
-    for blob in state.blobs.values():
-        for name in blob.copies:
-            blob_counts[name] += 1
-            blob_bytes[name] += blob.size
+    for copies, blobs in group_blobs_by_copies(state).items():
+        blob_counts.update(dict.fromkeys(copies, len(blobs)))
+        blob_bytes.update(dict.fromkeys(copies, sum([blob.size for blob in blobs])))
     redundancy = controller.measure_redundancy() if is_leader else estimate_redundancy(state)
     worker_counts = Counter(info.node for info in state.list_node_workers())
     advice = _list_storage_advice(
