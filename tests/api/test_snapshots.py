@@ -1,6 +1,8 @@
 """Which coordinator writes the periodic snapshots."""
 
 import asyncio
+import itertools
+from collections import Counter
 from unittest import mock
 
 import pytest
@@ -46,3 +48,19 @@ async def test_leader_writes_snapshots_only_if_no_follower_does(
 
     assert start_saving.called != has_follower
     assert log.indexes[-1] > 40 - 3 * coordinator_count
+
+
+async def test_cells_save_their_snapshots_at_different_times_and_on_all_nodes(tmp_path):
+    cell_count = 12
+    directory = create_cluster(tmp_path, plan_nodes(3))
+    saves = []  # (time, node), in the second interval.
+    for cell, name in itertools.product(range(cell_count), ("node0", "node1", "node2")):
+        controller = Controller(ClusterState(copy_count=2, cell=cell))
+        writer = SnapshotWriter(load_node_config(directory.get_node_directory(name)), SnapshotLog())
+        for step in range(200):
+            controller.state.time = step / 100 * SNAPSHOT_INTERVAL_SECONDS
+            if writer.encode_if_due(controller) and step >= 100:
+                saves.append((controller.state.time, name))
+
+    assert len({time for time, _ in saves}) == len(saves) == cell_count
+    assert max(Counter(name for _, name in saves).values()) <= cell_count / 3 + 1

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import math
 
 from lomara.config import NodeConfig
 from lomara.consensus.log import ReplicatedLog
@@ -13,6 +14,7 @@ SNAPSHOT_INTERVAL_SECONDS = 20.0  # Real seconds.
 # The interval doubles from this many boxes, whose snapshot costs over 0.2 s of CPU time.
 LARGE_STATE_BOX_COUNT = 10_000
 MAX_MISSED_ROTATION_COUNT = 2
+_CELL_PHASE_STEP = (math.sqrt(5) - 1) / 2  # Its multiples cover an interval evenly.
 
 logger = logging.getLogger(__name__)
 
@@ -26,7 +28,7 @@ class SnapshotWriter:
     def __init__(self, config: NodeConfig, log: ReplicatedLog) -> None:
         self._config = config
         self._log = log
-        self._last_interval = 0
+        self._last_interval = config.cell
         self._task: asyncio.Task[None] | None = None
         self._stored_index = 0
         self._unchanged_count = 0  # Of the leader's reads of that index, one in each interval.
@@ -34,7 +36,9 @@ class SnapshotWriter:
     def encode_if_due(self, controller: Controller, *, is_leader: bool = False) -> bytes | None:
         state = controller.state
         seconds = SNAPSHOT_INTERVAL_SECONDS * (1 + (len(state.boxes) >= LARGE_STATE_BOX_COUNT))
-        interval = int(state.clock.to_real_seconds(state.time) / seconds)
+        # The cells' clocks start together, so each has another phase and another first coordinator.
+        offset = state.cell + state.cell * _CELL_PHASE_STEP % 1
+        interval = int(state.clock.to_real_seconds(state.time) / seconds + offset)
         if interval == self._last_interval or (self._task and not self._task.done()):
             return None
         self._last_interval = interval
