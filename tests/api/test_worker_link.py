@@ -10,13 +10,16 @@ from lomara.aggregator.clock import ResponsiveClock
 from lomara.aggregator.discovery import PROBE_TIMEOUT_SECONDS, create_link_settings
 from lomara.aggregator.link import MAX_REPORTS_PER_FRAME, LeaderLink
 from lomara.config import load_node_config
+from lomara.coordinator.links.acceptance import create_follower_response
 from lomara.coordinator.replication import driver
 from lomara.leadership.round_trips import RoundTripMonitor
-from lomara.protocol.link import BoxLeft, WorkerInfo
+from lomara.protocol.link import FAILOVER_HEADER, NO_LEADER_HEADER, BoxLeft, WorkerInfo
 from lomara.protocol.timing import DEFAULT_TIMING
 from lomara.testing.api_cluster import AGGREGATORS, COORDINATORS, wait_until
 
 pytestmark = pytest.mark.slow
+
+REPORT_HEADERS = {FAILOVER_HEADER, NO_LEADER_HEADER}
 
 
 class LinkedWorker:
@@ -105,7 +108,13 @@ async def test_worker_keeps_its_quorum_through_a_slow_failover(api_cluster, work
     assert time.monotonic() - start_time > DEFAULT_TIMING.no_quorum_seconds
 
 
-async def test_worker_that_reaches_no_quorum_gets_no_extension(api_cluster, worker):
+async def test_worker_that_reaches_only_a_minority_gets_no_extension(api_cluster, worker):
+    """The others may have a leader, whose workers its boxes can use."""
+    settings = worker.link._settings
+    addresses = settings.list_coordinators()
+    worker.link._settings = settings._replace(
+        list_coordinators=lambda: [addresses[0], *(f"{x}/absent" for x in addresses[1:])]
+    )
     start_time = worker.clock.get_time()
     for name in COORDINATORS:
         api_cluster.logs[name].is_partitioned = True
@@ -115,10 +124,27 @@ async def test_worker_that_reaches_no_quorum_gets_no_extension(api_cluster, work
     assert worker.clock.get_time() - start_time < DEFAULT_TIMING.no_quorum_seconds + 0.5
 
 
+async def test_worker_keeps_its_boxes_for_a_bounded_time_while_no_coordinator_has_a_quorum(
+    api_cluster, worker
+):
+    """All boxes would reconnect at once, and load the machines that have to regain the quorum."""
+    start_time = worker.clock.get_time()
+    for name in COORDINATORS:
+        api_cluster.logs[name].is_partitioned = True
+
+    await wait_until(lambda: not worker.link.has_quorum, timeout=60)
+
+    seconds = worker.clock.get_time() - start_time - DEFAULT_TIMING.max_failover_seconds
+    assert 0 < seconds < DEFAULT_TIMING.no_quorum_seconds + 0.5
+
+
 async def test_followers_of_a_working_leader_report_no_failover(api_cluster):
     """A worker that is cut off from the leader alone must still give up its boxes."""
+    drivers = api_cluster.drivers.values()
     await wait_until(
-        lambda: not any(item.is_failover_in_progress for item in api_cluster.drivers.values())
+        lambda: (
+            not any(create_follower_response(x).headers.keys() & REPORT_HEADERS for x in drivers)
+        )
     )
 
 

@@ -3,10 +3,11 @@
 import asyncio
 import contextlib
 import logging
+import math
 import ssl
 import time
 from abc import ABC, abstractmethod
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from typing import NamedTuple
 
 import aiohttp
@@ -14,7 +15,7 @@ import aiohttp
 from lomara.aggregator.clock import ResponsiveClock
 from lomara.config import COORDINATOR_PORT, NodeConfig
 from lomara.protocol.clock import ClusterClock
-from lomara.protocol.link import FAILOVER_HEADER
+from lomara.protocol.link import FAILOVER_HEADER, NO_LEADER_HEADER
 from lomara.protocol.link_version import LINK_VERSION_HEADER
 from lomara.protocol.timing import DEFAULT_TIMING, TimingConfig
 from lomara.runtime.backoff import Backoff
@@ -74,6 +75,8 @@ class LinkDialer(ABC):
         self._proxy_headers = proxy.headers if proxy else None
         self._tasks = BackgroundTasks()
         self._probes: dict[str, asyncio.Task[None]] = {}  # By coordinator address.
+        # By address, the clock time of each coordinator's last answer, if that named no leader.
+        self._no_leader_times: dict[str, float] = {}
         self._link_task: asyncio.Task[None] | None = None
         self._leader_address = ""
         self._refusal: str | None = None  # The last one that was logged since a link opened.
@@ -145,6 +148,16 @@ class LinkDialer(ABC):
         if self.has_quorum and self._get_silent_seconds() < self._timing.max_failover_seconds:
             self._quorum_clock_time = self._clock.get_time()
 
+    def _record_refusal(self, address: str, headers: Mapping[str, str]) -> None:
+        """One coordinator without a leader may be cut off, but a majority meets every quorum."""
+        now, times = self._clock.get_time(), self._no_leader_times
+        times[address] = now if NO_LEADER_HEADER in headers else -math.inf
+        addresses = self._settings.list_coordinators()
+        min_time = now - self._timing.no_quorum_seconds
+        count = sum(times.get(item, -math.inf) > min_time for item in addresses)
+        if FAILOVER_HEADER in headers or 2 * count > len(addresses):
+            self._record_failover()
+
     def _start_probes(self, http: aiohttp.ClientSession) -> None:
         """Ask all coordinators at once, so that a paused one delays nothing."""
         silent_seconds = self._get_silent_seconds()
@@ -178,8 +191,7 @@ class LinkDialer(ABC):
                 self._log_refusal(address, content.decode(errors="replace"))
                 return
             if response.status == 503:
-                if FAILOVER_HEADER in response.headers:
-                    self._record_failover()
+                self._record_refusal(address, response.headers)
                 return
             async with asyncio.timeout(HANDSHAKE_TIMEOUT_SECONDS * factor):
                 socket = await http.ws_connect(
@@ -217,6 +229,7 @@ class LinkDialer(ABC):
             if task is not None and task is not current:
                 task.cancel()
         self._probes.clear()
+        self._no_leader_times.clear()
         self._link_task, self._leader_address, self._refusal = current, address, None
         self._refusal_delay.reset()
 

@@ -53,8 +53,11 @@ from lomara.consensus.wal import LogSummary
 from lomara.protocol.errors import LomaraError
 from lomara.runtime.backoff import Backoff
 from lomara.runtime.http import create_json_response, serve_application
-from lomara.runtime.process import run_process
+from lomara.runtime.process import raise_priority, run_process
 from lomara.security.identity import get_peer_identity
+
+# Inherited by etcd, whose heartbeats must not wait behind a machine's saturated coordinators.
+ETCD_NICENESS = -10
 
 logger = logging.getLogger("lomara.consensus.supervisor")
 
@@ -387,4 +390,5 @@ async def run_supervisor(node_directory: Path) -> None:
 
 
 if __name__ == "__main__":
+    raise_priority(ETCD_NICENESS)
     run_process("supervisor", lambda: run_supervisor(Path(sys.argv[1])))

@@ -47,6 +47,8 @@ from lomara.protocol.work import WorkBounds
 LINK_PATH = "/v1/internal/link"
 # In the refusal of a coordinator that has a quorum, while that quorum replaces its leader.
 FAILOVER_HEADER = "Lomara-Failover"
+# In the refusal of a coordinator that knows no leader, as while it has no quorum.
+NO_LEADER_HEADER = "Lomara-No-Leader"
 # The part of a lease's duration for which a worker holds its update, so that others share its sum.
 HOLD_FRACTION = 0.2
 # Real seconds without progress after which a worker gives up on another, unless some are slow.

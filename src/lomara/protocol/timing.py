@@ -39,8 +39,8 @@ class TimingConfig:
     suspicion_seconds = _Multiple(2.5)  # It looks for another leader, and keeps its link.
     link_timeout_seconds = _Multiple(30)  # It opens a new link to the same leader.
     no_quorum_seconds = _Multiple(40)  # It closes its boxes' connections.
-    # A report of a failover restarts no_quorum_seconds, up to this much silence: every worker is
-    # then without a leader, so its boxes would gain nothing by moving.
+    # A report of a failover, or of no leader by a majority, restarts no_quorum_seconds, up to this
+    # much silence: every worker is then without a leader, so its boxes gain nothing by moving.
     max_failover_seconds = _Multiple(200)
 
     # The leader, while a worker is silent.

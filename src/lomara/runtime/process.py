@@ -26,6 +26,12 @@ def count_usable_cores() -> int:
     return len(os.sched_getaffinity(0))
 
 
+def raise_priority(niceness: int) -> None:
+    """Call it before any thread or child starts. It needs CAP_SYS_NICE or a RLIMIT_NICE."""
+    with contextlib.suppress(PermissionError):
+        os.setpriority(os.PRIO_PROCESS, 0, min(niceness, os.getpriority(os.PRIO_PROCESS, 0)))
+
+
 def tune_process() -> None:
     """Raise the descriptor limit to the hard limit and make garbage collections rare."""
     _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)

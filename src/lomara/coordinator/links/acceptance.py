@@ -10,7 +10,7 @@ from aiohttp import WSMsgType, web
 
 from lomara.coordinator.replication.driver import Driver
 from lomara.protocol.errors import LomaraError
-from lomara.protocol.link import FAILOVER_HEADER
+from lomara.protocol.link import FAILOVER_HEADER, NO_LEADER_HEADER
 from lomara.protocol.link_version import (
     LINK_VERSION,
     LINK_VERSION_HEADER,
@@ -30,7 +30,9 @@ class LinkRefusedError(LomaraError):
 
 
 def create_follower_response(driver: Driver) -> web.Response:
-    headers = {FAILOVER_HEADER: "1"} if driver.is_failover_in_progress else None
+    headers = {FAILOVER_HEADER: "1"} if driver.is_failover_in_progress else {}
+    if driver.leader is None:
+        headers[NO_LEADER_HEADER] = "1"
     # Peers probe many times a second, and a raised response would be a reference cycle.
     return web.Response(status=503, text="this coordinator does not lead", headers=headers)
 
