@@ -209,7 +209,11 @@ class Fleet:
     def update_box(self, box: Box) -> BoxState:
         """Index a new box, or its new connection state or capacity."""
         capacity, state = box.capacity, self.boxes.get(box.name)
-        group = self._join_group(capacity)
+        if state is not None and (state.capacity is capacity or state.capacity == capacity):
+            group = state.group  # Finding it would hash the capacity.
+            group.box_count += 1
+        else:
+            group = self._join_group(capacity)
         if state is None:
             state = self.boxes[box.name] = BoxState(box, len(self.boxes), group, capacity)
             self.indexed_boxes.append(state)
