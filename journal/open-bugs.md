@@ -15,6 +15,7 @@ and "Proof" that the journal shows two cases that no rule can tell apart, or a b
 | K18 | Transfers cost the quorum | `faults/test_queued_links.py::test_equal_queues_on_all_links_start_no_election` | Yes |
 | K19 | Slow receipts add sums | `leadership/test_pools.py::test_slow_receipts_add_no_sums_to_a_congested_link` | Yes |
 | K38 | Memory grows for an hour; no leak is established | None | No |
+| K45 | Cells divide a few contended boxes, and small tasks miss the share | `scheduling/test_small_cells.py::test_tasks_that_compete_for_forty_boxes_keep_their_shares` | Yes |
 | 4.4 | One aggregation exceeds the memory budget | `aggregator/test_rounds.py::test_one_aggregation_fits_the_memory_budget` | Yes |
 | 4.11 | A late box has no partners | `core/test_min_sum_size.py::test_last_box_has_partners_after_a_slow_box_of_another_site_vanishes` | Proof |
 | 7.89 | Rounds exceed `target_updates` | `scheduling/test_share.py::test_max_leases_keeps_rounds_near_target_updates` | Yes |
