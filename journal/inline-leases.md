@@ -37,15 +37,13 @@ On 3 busy cores, single runs gave 3.43 for the release, 2.73 before this work, a
 The roofline of a worker is about 0.1 ms: 100 kB through TLS and TCP at 0.7 CPU-s/GB, and three system calls. It is at 0.85. Python has 59% of its samples, the kernel 18%,
 OpenSSL 7% and libc 6%, with about 700 calls for each update, before the header's parsing left its thread.
 
-**The workload's workers cost 29% more than the release's, and the cause is not isolated.** The commit before inline transfers was not measured.
-In one run with `--fleet-scale 0.15` on busy cores, 72% of the uploads were inline. The rest are too large or slower than one burst, and the workers wrote 212 MB to their spools
-for 88 MB of acknowledged updates. [Checkpoints](resumed-uploads.md) of uploads over 5 s, which the release lacks, are therefore the first suspect.
-The next step is a run without them, and one without the feature `inline`.
+**The workload's workers cost 29% more than the release's.** In one run with `--fleet-scale 0.15` on busy cores, 72% of the uploads were inline. The rest are too large or slower
+than one burst. Their checkpoints were [the cause](small-lease-cost.md).
 
 ## Not built
 
 - **Fewer heartbeats.** An unsolicited pong needs no echo, and a worker already counts it. But a box must detect a silent worker whenever a slot is free or a transfer runs,
-  so only a full box could use it, and its revocations would come later. The estimated gain was 25 to 60 µs an update.
+  so only a full box could use it, and its revocations would come later. The estimated gain was 25 to 60 µs an update. They were [measured later](small-lease-cost.md#heartbeats).
 - **Fewer copies in TLS** for large updates: not attempted.
 
 ## A repetition that starved

@@ -60,6 +60,12 @@ The last has 1 commit and 4 blob writes. It includes the request for late releas
   and 87 against 67 with 50. They stay at home.
 - Routing alone first showed no gain in time, 67 ms against 67, while it saved 15% of the CPU time.
 
+## Under faults
+
+Workloads lacked `target_updates`, so no fault campaign had reached this path. In `lomara bench faults short-rounds --seconds 60 --seed 1`, the leader
+issued 178 `CommitRound` commands for 195 versions, through 10 faults. That run, one of 180 s with seed 2 and 30 faults, and one with `--gateways`
+kept every promise but the share, which was not evaluated. It says little there: a synchronous task's entitlement assumes rounds of `round_seconds`, so the simulated shares are near 10.
+
 ## What remains
 
 `benchmarks/peers/compare.py` gives 145 (144-146) updates a second against Flower's 175 (169-211): 0.8, where the target was 1.5.

@@ -1,14 +1,16 @@
-"""The checkpoints of all small uploads, in one append-only file. See journal/inline-leases.md.
+"""The checkpoints of all small uploads, in one append-only file. See journal/small-lease-cost.md.
 
 A file for each would cost several times as much as the upload. The log is never fsynced. Each
 record has a digest, so uploads resume after the last record that a crash has left intact.
 """
 
 import logging
+import os
 import struct
 import threading
 import time
 from collections.abc import Iterator
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
@@ -148,8 +150,7 @@ def _count_bytes(pieces: list[_Piece]) -> int:
 
 
 def _append_records(path: Path, pieces: list[_Piece]) -> None:
-    with path.open("ab") as file:
-        path.chmod(0o600)
+    with open(path, "ab", opener=partial(os.open, mode=0o600)) as file:
         start = byte_count = 0
         for end, piece in enumerate(pieces, 1):
             byte_count += len(piece.content) + _PIECE_OVERHEAD_BYTES
