@@ -38,7 +38,22 @@ with the others. Server CPU ms for each update, as medians (range) of three runs
   instead of 10 µs for each. Its limit of 50 ms is unchanged. Against the other servers' time in the same run, the workers' fell by 7 to 17%. At 20 MB from 256 boxes, the CPU-s
   for each GB were 2.77 (2.69-3.11) before and 2.88 (2.30-2.94) after.
 
-RELEASE_COMPARISON
+## Against the release
+
+Three alternating runs on an idle host, with the method of [the earlier series](inline-leases.md#results). Server CPU ms for each update:
+
+| | `9d0441e` | `93bfcf95` | Target |
+| --- | --- | --- | --- |
+| The workload, from 96 to 184 workload seconds | 3.80 (3.74-4.32) | 3.68 (3.45-3.75) | 2 |
+| Its workers | 2.47 (2.43-2.82) | 2.23 (2.02-2.36) | |
+| 50 kB from 256 boxes | 2.50 (2.48-2.58) | 1.53 (1.49-1.58) | Half |
+
+The regression is gone, and **both targets were missed.** None of these changes applies to the 50 kB command, which stays at 0.6.
+
+## Faults
+
+`lomara bench faults` kept every promise but the share, which it did not evaluate, in one run of each: the default workload (18 faults), `--gateways --cells 2` (9), and
+`consortium --fleet-scale 0.08 --size-scale 0.002 --time-scale 4` (24), whose slow uploads use the log.
 
 ## Heartbeats
 
@@ -66,4 +81,4 @@ Single runs with 2,400 boxes on five busy cores, sampled on `SIGPROF`. `py-spy` 
 
 ## What remains
 
-The coordinators and etcd alone take 1.6 to 2.0 ms of an update in the table above, so no change to the workers reaches 2 ms.
+The coordinators and etcd take 1.4 ms of a workload update, so the target leaves the workers about a quarter of what they use. Their profile is flat.
