@@ -26,6 +26,7 @@ from lomara.protocol.link import Update
 from lomara.protocol.quantization import create_quantization
 from lomara.protocol.tensors import compute_digest, parse_layout, serialize_tensors, view_tensors
 from lomara.protocol.tensors.clipping import iterate_clipped_parts
+from lomara.protocol.tensors.compression import compress_sections
 from lomara.protocol.tensors.levels import CHUNK_SIZE, LEVELS_HEADER
 from lomara.protocol.tensors.quantized import (
     CHUNK_HEADER,
@@ -108,6 +109,25 @@ def test_streams_with_different_chunks_are_added_to_memory_of_any_alignment(offs
     for name, actual in view_tensors(total).items():
         expected = 0.3 * sum(decode_stream(stream, tensors)[name] for stream in streams)
         np.testing.assert_allclose(actual, expected, atol=1e-4)
+
+
+@pytest.mark.parametrize("offset", [0, 1])
+@pytest.mark.parametrize(
+    ("digit_bits", "symbols"), [(2, bytes(100)), (0, bytes([240]))], ids=["packed", "skip"]
+)
+def test_zero_levels_with_a_huge_scale_add_nothing(digit_bits, symbols, offset):
+    """Their norm is 0, but the product of their scale and the update's weight overflows."""
+    layout = parse_layout(serialize_tensors({"a": np.zeros(400, np.float32)}))
+    body = compress_sections([symbols], min_size=len(symbols))
+    stream = STREAM_HEADER.pack(MAGIC, 1.0) + CHUNK_HEADER.pack(400, 0)
+    stream += ROUNDED_HEADER.pack(1, 0, 3e38)
+    stream += LEVELS_HEADER.pack(digit_bits, 1, 0 if digit_bits else 1, len(body)) + body
+    term = Term(stream, 100.0, check=StreamCheck("a:1", QUANTIZATION, 100))
+    total = memoryview(bytearray(get_sum_layout(layout).size + offset))[offset:]
+
+    accumulate_terms(total, layout, [term])
+
+    assert not view_tensors(total)["a"].any()
 
 
 def test_one_pass_reports_every_invalid_stream():

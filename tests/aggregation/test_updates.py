@@ -296,3 +296,16 @@ def test_checked_term_is_refused_after_damage_to_any_byte(encoding):
         damaged[index] ^= 1
         with pytest.raises(LomaraError), np.errstate(all="ignore"):
             accumulate_data(damaged)
+
+
+@pytest.mark.parametrize("scale", [3e38, -3e38])
+@pytest.mark.parametrize("weight", [100.0, 1e15])
+def test_zeros_with_a_huge_scale_add_nothing(scale, weight):
+    """Their norm is 0, but the product of `scale` and `weight` overflows."""
+    tensors = view_tensors(encode_update(MODEL, ZEROS, "int8").data)
+    update = serialize_tensors(tensors | {"__scales__": np.full(2, scale, np.float32)})
+    assert validate_update(update, LAYOUT, "int8").norm == 0
+
+    total = view_tensors(compute_sum(LAYOUT, [Term(update, weight)] * 2))
+
+    assert not any(values.any() for values in total.values())

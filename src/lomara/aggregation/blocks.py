@@ -11,7 +11,13 @@ import numpy as np
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.tasks import Member
 from lomara.protocol.tensors import Array, Buffer, Layout, TensorEntry, project_name
-from lomara.protocol.tensors.dtypes import DTYPES, get_component_dtype, get_sum_dtype, is_integer
+from lomara.protocol.tensors.dtypes import (
+    DTYPES,
+    MAX_WEIGHTED_SCALE,
+    get_component_dtype,
+    get_sum_dtype,
+    is_integer,
+)
 from lomara.protocol.tensors.layout import LAYOUT_CACHE_SIZE, TensorType, create_layout
 from lomara.protocol.tensors.naming import find_head_tasks
 from lomara.protocol.tensors.norms import BLOCK_SIZE
@@ -168,7 +174,10 @@ def decode_block(source: Buffer, block: Block, factor: float, scratch: Array) ->
         values = scratch
     if block.scale_offset is not None:
         group_count = -(-block.length // QUANTIZATION_GROUP_SIZE)
-        factors = np.frombuffer(source, "<f4", group_count, block.scale_offset) * factor
+        scales = np.frombuffer(source, "<f4", group_count, block.scale_offset)
+        if factor > 1:  # Validation has the factor 1, and must see an infinite scale.
+            scales = scales.clip(-MAX_WEIGHTED_SCALE / factor, MAX_WEIGHTED_SCALE / factor)
+        factors = scales * factor
         last_start = (group_count - 1) * QUANTIZATION_GROUP_SIZE
         groups = scratch[:last_start].reshape(-1, QUANTIZATION_GROUP_SIZE)
         groups *= factors[:-1, None]

@@ -154,6 +154,7 @@ def _add_chunk(total: Array, chunk: Chunk, factor: float) -> None:
     dense = None if chunk.levels is None else chunk.levels.dense
     # saxpy would update a copy of any other `total`, and it refuses an empty vector.
     if dense is not None and dense.size and total.dtype == np.float32 and total.flags.aligned:
-        saxpy(dense, total, dense.size, factor * chunk.scale, 0, 1, chunk.first_index, chunk.stride)
+        scale = chunk.multiply_scale(factor)
+        saxpy(dense, total, dense.size, scale, 0, 1, chunk.first_index, chunk.stride)
     else:
         chunk.add_to(total, factor)

@@ -17,6 +17,7 @@ from lomara.protocol.tensors.compression import create_stream_error, decompress_
 from lomara.protocol.tensors.dtypes import (
     DTYPES,
     ITEM_SIZES,
+    MAX_WEIGHTED_SCALE,
     Array,
     get_component_dtype,
     get_sum_dtype,
@@ -71,10 +72,13 @@ class Chunk(NamedTuple):
     def sum_offset(self) -> int:
         return self.segment.sum_offset + self.start * self.segment.sum_dtype.itemsize
 
+    def multiply_scale(self, factor: float) -> float:
+        return min(factor * self.scale, MAX_WEIGHTED_SCALE)
+
     def add_to(self, target: Array, factor: float) -> None:
         """Add factor * values to a flat array of `length` elements."""
         if self.levels is not None:
-            self.levels.add_to(target[self.first_index :: self.stride], factor * self.scale)
+            self.levels.add_to(target[self.first_index :: self.stride], self.multiply_scale(factor))
         elif self.exact is not None:
             target += np.multiply(self.exact, factor, dtype=target.dtype)
 
