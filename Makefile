@@ -9,7 +9,8 @@ PARALLEL_PYTEST := $(PYTEST) --numprocesses=auto --dist=loadfile --no-loadscope-
 unexport PYTHONDONTWRITEBYTECODE
 
 .NOTPARALLEL:
-.PHONY: install install-dev install-all demo test test-slow test-all test-newest-etcd lint constraints
+.PHONY: install install-dev install-all demo test test-slow test-all test-newest-etcd \
+	test-newest-packages lint constraints
 
 # The servers, the CLI and etcd.
 install: $(VENV)/.server-installed
@@ -41,6 +42,13 @@ test-newest-etcd: install-dev
 		$(addprefix tests/consensus/test_,hosts.py log.py membership_lock.py releases.py) \
 		$(addprefix tests/consensus/test_,demotion.py supervisor.py wal.py) \
 		tests/deployment/test_start_failures.py tests/deployment/test_revoked_access.py
+
+# The command line, from a wheel and without constraints.txt, as `pip install` gives it to a user.
+test-newest-packages:
+	$(PYTHON) -m venv --clear $(VENV)-newest
+	$(VENV)-newest/bin/python -m pip install --quiet --disable-pip-version-check '.[server]' \
+		hypothesis pytest pytest-asyncio pytest-timeout pytest-xdist safetensors
+	$(VENV)-newest/bin/pytest --numprocesses=auto --dist=loadfile $(PYTEST_ARGS) tests/cli
 
 lint: install-all
 	$(BIN)/ruff check

@@ -6,8 +6,11 @@ Flower 1.42 requires `cryptography<51`, `typer<0.21` and `rich<15`; the newest r
 0.37 and 15.0. A site that runs a Flower client needs both projects in one environment. The options
 were a second environment for the Flower tests, or lower bounds that Flower admits. The lower bounds
 won: `constraints.txt` is resolved with Flower included, so CI tests the combination that such a site
-gets. An installation without constraints gets the newest releases, which CI does not test;
-[one fault](first-use.md#the-manual-on-separate-hosts) was visible only there.
+gets. An installation without constraints gets the newest releases, and CI first did not test those.
+[One fault](first-use.md#the-manual-on-separate-hosts) was visible only there. Then a second made every command of
+such an installation fail at its import, while CI passed: the check of local paths subclassed `typer.models.TyperPath`,
+which Typer 0.37 lacks. It now wraps the commands' functions, and `make test-newest-packages` runs the command line's
+tests from a wheel without constraints. The price is that an error shows `s3://x` as pathlib's `s3:/x`.
 
 Typer 0.20 without a markup mode prints `\[required]` in help texts, so help uses its default mode.
 

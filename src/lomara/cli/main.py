@@ -42,7 +42,7 @@ from lomara.cli import (
     verify,
     weight,
 )
-from lomara.cli.options import RootGroup
+from lomara.cli.options import expand_path_arguments
 from lomara.cli.output import escape_controls
 from lomara.protocol.errors import LomaraError
 from lomara.runtime.version import get_version
@@ -51,7 +51,7 @@ _SERVER_MODULES = frozenset(
     {"google_crc32c", "highspy", "opendp", "prometheus_client", "psutil", "rattler", "scipy"}
 )
 
-app = typer.Typer(cls=RootGroup, no_args_is_help=True, pretty_exceptions_enable=False)
+app = typer.Typer(no_args_is_help=True, pretty_exceptions_enable=False)
 bench_app = typer.Typer(no_args_is_help=True, help="Run a benchmark on this machine.")
 
 app.command("demo")(bench_workload.run_demo)
@@ -97,6 +97,7 @@ bench_app.command("workload")(bench_workload.run_bench_workload)
 bench_app.command("drive")(bench_workload.drive_workload)
 bench_app.command("faults")(bench_faults.run_fault_campaign)
 app.add_typer(bench_app, name="bench")
+expand_path_arguments(app)
 
 
 def _print_version(is_requested: bool) -> None:

@@ -1,11 +1,11 @@
 """Options that several commands share."""
 
+import functools
+from collections.abc import Callable
 from pathlib import Path
-from typing import Annotated, Any
+from typing import Annotated
 
 import typer
-from typer.core import TyperGroup
-from typer.models import TyperPath
 
 from lomara.protocol.cells import MAX_CELL_COUNT
 from lomara.protocol.errors import LomaraError
@@ -14,26 +14,31 @@ from lomara.runtime.paths import expand_path
 DEFAULT_CLUSTER_DIRECTORY = Path(".lomara")
 
 
-class _LocalPath(TyperPath):
-    def convert(self, value: Any, param: Any, ctx: Any) -> Any:
-        return super().convert(expand_path(value), param, ctx)
+def _expand_argument(value: object) -> object:
+    if isinstance(value, list):
+        return [_expand_argument(item) for item in value]
+    return expand_path(value) if isinstance(value, Path) else value
 
 
-def _use_local_paths(command: Any) -> None:
-    for parameter in command.params:
-        if isinstance(parameter.type, TyperPath):
-            parameter.type = _LocalPath()
-    if isinstance(command, TyperGroup):
-        for subcommand in command.commands.values():
-            _use_local_paths(subcommand)
+def _wrap_command(function: Callable[..., object]) -> Callable[..., object]:
+    @functools.wraps(function)
+    def run_command(**arguments: object) -> object:
+        return function(**{name: _expand_argument(value) for name, value in arguments.items()})
+
+    return run_command
 
 
-class RootGroup(TyperGroup):
-    """Passes every Path parameter of every command through expand_path."""
+def expand_path_arguments(app: typer.Typer) -> None:
+    """Pass every Path argument of every command through expand_path.
 
-    def __init__(self, **attributes: Any) -> None:
-        super().__init__(**attributes)
-        _use_local_paths(self)
+    It wraps the functions, because Typer's classes for parameter types differ between releases.
+    """
+    for command in app.registered_commands:
+        assert command.callback is not None
+        command.callback = _wrap_command(command.callback)
+    for group in app.registered_groups:
+        assert group.typer_instance is not None
+        expand_path_arguments(group.typer_instance)
 
 
 ClusterDirectoryOption = Annotated[
