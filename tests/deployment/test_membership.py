@@ -22,8 +22,10 @@ StartCluster = Callable[..., FaultInjector]
 
 
 def run_command(cluster: LocalCluster, *arguments: str) -> Result:
-    directory = ["--directory", str(cluster.directory.path)]
-    return CliRunner().invoke(app, ["cluster", *arguments, *directory], catch_exceptions=False)
+    options = ["--directory", str(cluster.directory.path)]
+    if arguments[0] == "add":  # Another test could take the default ports before the node starts.
+        options += ["--base-port", str(cluster.ports.allocate_range(get_port_count(1)))]
+    return CliRunner().invoke(app, ["cluster", *arguments, *options], catch_exceptions=False)
 
 
 def wait_for_voters(cluster: LocalCluster) -> list[str]:
