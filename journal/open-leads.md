@@ -7,7 +7,6 @@ The testers, all models, had no time for these. None was repeated with a control
 - The 79 kB workload costs the workers [29% more](inline-leases.md#results) than at `9d0441e`, in three alternating runs. No control isolates the cause.
 - A real `national` run of 1,500 boxes on 8 cells missed the share for 34 of 200 tasks, on an overloaded machine.
 - A real elastic synchronous workload had a share of 0.85, against 0.89 in simulation.
-- With a worker paused, tasks that needed all four test boxes stalled for 42 and 45 s. Those boxes have a timeout of 40 s; real agents were not tried.
 - A profile of a rotated authority gets only "Remote end closed connection without response", and `rotate start` does not mention its wait of 10 minutes.
 - One `backup prune` of an S3 store took 55 s under load.
 - A cancelled member is still charged for inherited leases. Its sibling's `window_share` was 0.61 to 0.87 over 120 s.
@@ -16,9 +15,7 @@ The testers, all models, had no time for these. None was repeated with a control
 - Boxes behind a revoked gateway are briefly listed as online.
 - With round trips of 3.2 s between all aggregators, nothing is published. A cut-off site's first election takes 34 to 54 s.
 - Tracebacks: uvloop's "handler is closed" during upgrades from `d384105`, a `RuntimeError` of a gateway that was stopped during a fetch, and "Fatal error on SSL protocol" under overload.
-- With rounds shorter than their leases, a `min_sum_size` site lost 10 of 34 unacknowledged updates on one cell, and 22 of 36 on two.
 - When a stopped agent continued, its revoked lease overlapped the replacement by 0.3 s, one over `max_leases`. Another lease started at a paused site, and was revoked within 1 ms.
-- After `cluster replace` and `cluster add`, a coordinator did not vote within 90 s, in one loaded run of `test_destroyed_node_is_replaced_and_an_aggregator_comes_and_goes`. 25 repetitions passed, and the logs were not kept.
 
 ## From reading
 
@@ -39,6 +36,10 @@ The testers, all models, had no time for these. None was repeated with a control
   - `task status` of d384105 fails on a task with `best_metric` or `privacy`, and names the key, as in 7.53. It works on a task without later keys, and so does `task list` beside them.
 - Reproduced and fixed: `submit_tasks(zip(...))` (7.359), and a [repeated upload that starved](inline-leases.md#a-repetition-that-starved).
 - Reproduced, but no promise covers them: a pulled `Model` cannot be pickled, though its `to_numpy()` can. A first enrolment without a quorum exits; its error names the cause, and needlessly advises a proxy.
+- Reproduced with real agents, and unchanged:
+  - A paused worker delayed a task that needs all four boxes by 23 to 28 s, in 6 of 6 pauses. A box noticed after up to 17 s, by its heartbeat, then asked that worker for 5 s, and waited 3 s to repeat its update. A shorter heartbeat would make an overloaded worker's boxes reconnect together.
+  - Three boxes with `min_sum_size = 2` and leases of 3 s sent 12 sums and lost 23 updates in 60 s with rounds of 1 s, and none with rounds of 6 s. A box that starts alone has no partner on its base version, so its update is dropped, as documented. Granting a site's boxes together would leave slots idle, and granting an earlier version would change the state machine. Neither was built.
+- Not reproduced: a coordinator that did not vote within 90 s of `cluster replace` and `cluster add`. In 36 replacements on a loaded machine, some during a demotion, it voted within 4.4 s. Once, another process took an added node's default ports before its start. The same race can stop another test's replacement, so the test now reserves them.
 - Documented in `docs/deployment.md`, and not run: a task cannot continue from a backup that lacks its latest model.
 
 [open-bugs.md](open-bugs.md) lists the confirmed bugs.

@@ -51,6 +51,34 @@ long uploads left the box no idle uplink with which to send it again.
 A busy machine did not resolve the cost for updates of 50 kB. Six alternating runs of `lomara bench ingest` before and after the commit, at a load average of 60 to 124,
 gave 87 (82-95) and 90 (80-104) CPU-s for each GB, and 322 (294-354) and 262 (213-390) updates a second. On an idle machine, the difference was [within the range of the runs](update-cost.md#after-checkpoints-cells-queued-grants-and-patches).
 
+## A fault every 7 s
+
+`flap` used to wait for each recovery, which took 9 s. It now waits only for a leader, so some faults cost the quorum. We traced every lost lease in a patched copy.
+Each row is one run of `flap --seconds 780`, beside two or three other clusters on four cores, and includes the changes above it.
+
+| Change | Faults | Lost leases | Worst share; useful share |
+| --- | --- | --- | --- |
+| None. Late faults caught up with their schedule, which the later runs do not | 109 | 32 of 3,153 | 0.908; 0.837 |
+| The first three below | 104 | 38 of 3,357 | 0.907; 0.678 |
+| Eight repetitions, and deadlines that follow the cluster's time | 100 | 7 of 3,348 | 0.950; 0.942 |
+| Checkpoints of resumed uploads | 103 | 29 of 3,382 | 0.930; 0.930 |
+
+The runs differ most in whether one task was submitted a second before the others. It then takes the fleet, and its leases are suspended until near their deadlines.
+That task had 27 of the second run's losses and 28 of the fourth's. So the table shows no change's own gain.
+
+| Cause | Evidence | Change |
+| --- | --- | --- |
+| A pacer still owed the chunk of an interrupted attempt | Debts accumulated, and uploads sent nothing for a minute | It drops that chunk |
+| After the last extension, failures counted as a slow link | Leases expired with 500 to 980 s left | A failure always resets the detector |
+| A store failed while both peers were down, and ended after one had returned. Its excluded worker abandoned the sum | 9 complete updates at once | Only an attempt that began with an alternative abandons it |
+| Each repetition waits up to 15 s for its sum, and there were three | 3 to 8 updates in the first minutes of a run | Eight |
+| Cluster time stands still without a quorum, and a box's did not | Boxes ended leases about 60 s before the leader's deadline, suspended ones too | A `welcome` has each lease's remaining time |
+| A resumed upload is in a file, whose checkpoint advanced only with a full write buffer | 46 of 851 resumed attempts of 40 to 80 s advanced it; afterwards 37 of 43 | A slow upload's buffer holds at most 2 s |
+
+A simulated box with these small links sends a burst every 20 s, and a real agent every 50 ms. So each failure costs the benchmark more than it would cost a fleet.
+A lease whose deadline passes during an outage still ends, because its box learns of the postponement only afterwards.
+If a node is killed while another rejoins, the cold start first waits 5 s for an election that a learner cannot hold. That wait remains.
+
 ## Mistakes
 
 - The first checkpoints of a slow upload were empty. A worker wakes for a body only once 256 KiB or more have arrived, so the bytes were
