@@ -15,14 +15,15 @@ from deterministic.queuing import (
 
 pytestmark = pytest.mark.slow
 
-SEED_COUNT = 60 if os.environ.get("CI") else 10
+SEED_COUNT = 60 if os.environ.get("CI") else 20
 
 
 @pytest.mark.parametrize("cluster_class", [QueuingCluster, QueuingGatewayCluster])
 def test_capacity_and_promises_hold_with_queued_grants(cluster_class):
     clusters = [run_seed(seed, seed % 2 == 1, cluster_class) for seed in range(SEED_COUNT)]
 
-    assert any(box.queued_start_count for cluster in clusters for box in cluster.boxes)
+    start_count = sum(box.queued_start_count for cluster in clusters for box in cluster.boxes)
+    assert start_count > 5 * SEED_COUNT
 
 
 @pytest.mark.parametrize("seed", range(10))
