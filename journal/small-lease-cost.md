@@ -50,6 +50,9 @@ Three alternating runs on an idle host, with the method of [the earlier series](
 
 The regression is gone, and **both targets were missed.** None of these changes applies to the 50 kB command, which stays at 0.6.
 
+The longer batches could have cost device time. One whole run of 1,200 s with `--fleet-scale 0.3`, on five busy cores, had a `worst_share` of 0.955 and a `worst_useful_share` of 0.945,
+against [0.952 to 0.954 and 0.935 to 0.943 earlier](update-cost.md#result) with the larger fleet. With its drain and the smaller fleet, an update cost 6.0 ms.
+
 ## Faults
 
 `lomara bench faults` kept every promise but the share, which it did not evaluate, in one run of each: the default workload (18 faults), `--gateways --cells 2` (9), and
