@@ -6,8 +6,10 @@ import re
 import subprocess
 import sys
 import tomllib
-from importlib import metadata
+from importlib import metadata, util
 from pathlib import Path
+
+import pytest
 
 ROOT = Path(__file__).parents[1]
 PACKAGE = ROOT / "src" / "lomara"
@@ -163,6 +165,7 @@ def test_box_and_cli_import_without_any_extra() -> None:
     subprocess.run([sys.executable, "-c", IMPORT_BOX_MODULES, *blocked], check=True)
 
 
+@pytest.mark.skipif(not util.find_spec("torch"), reason="some benchmarks need PyTorch")
 def test_every_benchmark_imports_without_the_tests() -> None:
     names = sorted(path.stem for path in (ROOT / "benchmarks").glob("*.py"))
 

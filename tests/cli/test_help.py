@@ -1,7 +1,6 @@
 """Every command can be built and described, with whichever release of Typer is installed."""
 
 import typer.main
-from typer.testing import CliRunner
 
 from lomara.cli.main import app
 
@@ -12,10 +11,11 @@ def iterate_commands(command, words=()):
         yield from iterate_commands(subcommand, (*words, name))
 
 
-def test_every_command_has_help():
-    commands = list(iterate_commands(typer.main.get_command(app)))
+def test_every_command_has_help(capsys):
+    root = typer.main.get_command(app)
+    commands = list(iterate_commands(root))
 
-    failures = [x for x in commands if CliRunner().invoke(app, [*x, "--help"]).exit_code]
+    failures = [x for x in commands if root.main([*x, "--help"], standalone_mode=False)]
 
-    assert ("certificate", "rotate", "start") in commands
+    assert capsys.readouterr().out.count("Usage:") == len(commands) > 50
     assert failures == []
