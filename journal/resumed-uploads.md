@@ -68,9 +68,9 @@ That task had 27 of the second run's losses and 28 of the fourth's. So the table
 
 | Cause | Evidence | Change |
 | --- | --- | --- |
-| A pacer still owed the chunk of an interrupted attempt | Debts accumulated, and uploads sent nothing for a minute | It drops that chunk |
+| A pacer still owed the chunk of an interrupted attempt | Found by reading. We first blamed it for the offsets that did not advance, whose cause is the last row | It drops that chunk |
 | After the last extension, failures counted as a slow link | Leases expired with 500 to 980 s left | A failure always resets the detector |
-| A store failed while both peers were down, and ended after one had returned. Its excluded worker abandoned the sum | 9 complete updates at once | Only an attempt that began with an alternative abandons it |
+| A store failed while both peers were down, and ended after one had returned. Its excluded worker abandoned the sum | 8 complete updates at once | Only an attempt that began with an alternative abandons it |
 | Each repetition waits up to 15 s for its sum, and there were three | 3 to 8 updates in the first minutes of a run | Eight |
 | Cluster time stands still without a quorum, and a box's did not | Boxes ended leases about 60 s before the leader's deadline, suspended ones too | A `welcome` has each lease's remaining time |
 | A resumed upload is in a file, whose checkpoint advanced only with a full write buffer | 46 of 851 resumed attempts of 40 to 80 s advanced it; afterwards 37 of 43 | A slow upload's buffer holds at most 2 s |
