@@ -62,6 +62,7 @@ Each row is one run of `flap --seconds 780`, beside two or three other clusters 
 | The first three below | 104 | 38 of 3,357 | 0.907; 0.678 |
 | Eight repetitions, and deadlines that follow the cluster's time | 100 | 7 of 3,348 | 0.950; 0.942 |
 | Checkpoints of resumed uploads | 103 | 29 of 3,382 | 0.930; 0.930 |
+| The same, with `--seed 2` and less load | 107 | 2 of 3,669 | 0.980; 0.980 |
 
 The runs differ most in whether one task was submitted a second before the others. It then takes the fleet, and its leases are suspended until near their deadlines.
 That task had 27 of the second run's losses and 28 of the fourth's. So the table shows no change's own gain.
@@ -78,6 +79,24 @@ That task had 27 of the second run's losses and 28 of the fourth's. So the table
 A simulated box with these small links sends a burst every 20 s, and a real agent every 50 ms. So each failure costs the benchmark more than it would cost a fleet.
 A lease whose deadline passes during an outage still ends, because its box learns of the postponement only afterwards.
 If a node is killed while another rejoins, the cold start first waits 5 s for an election that a learner cannot hold. That wait remains.
+The last run's two updates were complete, and a worker gave them up. We did not find why.
+
+## Restarts and zones, repeated
+
+On the same cores, one run a row. The first three and the first `repair` preceded some or all of the changes above.
+
+| Arguments | Lost leases | Useful share | Other |
+| --- | --- | --- | --- |
+| `none --seconds 660` | 0 of 3,489 | 0.966 | |
+| `rolling --seconds 660` | 0 of 3,413 | 0.979 | |
+| `rolling --seconds 660 --cells 2`, on saturated cores | 6 of 3,400 | 0.972 | All had been suspended before the first restart. The scheduler revoked five, and resumed one too late |
+| The same, with spare cores | 0 of 3,466 | 0.974 | |
+| `none --seconds 660 --cells 2` | 0 of 3,479 | 0.961 | |
+| `repair --seconds 660`, on saturated cores | 1 of 3,232 | 0.967 | A grant 16 to 21 s after the stop signal. The lease was suspended, and expired by its box's clock |
+| `repair --seconds 300`, with spare cores | 0 of 1,520 | | 8.2 to 11.2 s; the longest gap between grants was 7.3 s |
+| `zone`, three runs | 0, 1 and 0 of about 4,540 | 0.955 to 0.958 | All 14 tasks published, and grants paused for 0.9 to 1.8 s |
+
+The two leases that the first `rolling` run lost remain unexplained, since its history was not kept.
 
 ## Mistakes
 
