@@ -107,6 +107,7 @@ A file describes the commit that it names, and [the docs](../docs/architecture.m
 - [The dashboard](dashboard.md)
 - [Changing a running task](task-changes.md)
 - [First use of each role](first-use.md)
+- [The time of every command](command-latency.md)
 - [Packaging and configuration files](packaging.md)
 - [A short manual](manual.md)
 

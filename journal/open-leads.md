@@ -7,11 +7,9 @@ The testers, all models, had no time for these. None was repeated with a control
 - The 79 kB workload costs the workers [29% more](inline-leases.md#results) than at `9d0441e`, in three alternating runs. No control isolates the cause.
 - A real `national` run of 1,500 boxes on 8 cells missed the share for 34 of 200 tasks, on an overloaded machine.
 - A real elastic synchronous workload had a share of 0.85, against 0.89 in simulation.
-- A profile of a rotated authority gets only "Remote end closed connection without response", and `rotate start` does not mention its wait of 10 minutes.
 - One `backup prune` of an S3 store took 55 s under load.
 - A cancelled member is still charged for inherited leases. Its sibling's `window_share` was 0.61 to 0.87 over 120 s.
 - A grant's `commit_wall_time` fell while its task was stopped, probably a repeated grant with a new timestamp.
-- With expired certificates, `cluster members` says only "unreachable".
 - Boxes behind a revoked gateway are briefly listed as online.
 - With round trips of 3.2 s between all aggregators, nothing is published. A cut-off site's first election takes 34 to 54 s.
 - Tracebacks: uvloop's "handler is closed" during upgrades from `d384105`, a `RuntimeError` of a gateway that was stopped during a fetch, and "Fatal error on SSL protocol" under overload.
@@ -35,6 +33,7 @@ The testers, all models, had no time for these. None was repeated with a control
   - A sandboxed trainer without `network` can bind `127.0.0.1`, but not `localhost` or its host name. The sandbox has no `/etc/hosts`, and promises no network.
   - `task status` of d384105 fails on a task with `best_metric` or `privacy`, and names the key, as in 7.53. It works on a task without later keys, and so does `task list` beside them.
 - Reproduced and fixed: `submit_tasks(zip(...))` (7.359), and a [repeated upload that starved](inline-leases.md#a-repetition-that-starved).
+- Reproduced and fixed: a profile of an untrusted authority gets advice, `rotate start` names its wait, and `cluster members` names a refused certificate.
 - Reproduced, but no promise covers them: a pulled `Model` cannot be pickled, though its `to_numpy()` can. A first enrolment without a quorum exits; its error names the cause, and needlessly advises a proxy.
 - Reproduced with real agents, and unchanged:
   - A paused worker delayed a task that needs all four boxes by 23 to 28 s, in 6 of 6 pauses. A box noticed after up to 17 s, by its heartbeat, then asked that worker for 5 s, and waited 3 s to repeat its update. A shorter heartbeat would make an overloaded worker's boxes reconnect together.
