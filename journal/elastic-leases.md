@@ -15,7 +15,8 @@ A box gives a task one update for each version, and a lease had a fixed amount o
 | A trainer that reports nothing | It did `context.work_fraction` if it read that attribute, and else the usual work. | Assuming either for all. The released guide describes both kinds, and each would be wrong by up to 3 times for the other. |
 | A private task | The box divides and reports nothing. | A factor from the grants, which is wrong for a trainer that ignores them. |
 
-A trainer that reads the attribute and does another amount is weighted wrongly until it sets `TrainResult.work_fraction`.
+A trainer that reads the attribute and does another amount is weighted wrongly until it sets `TrainResult.work_fraction`. That
+[changed the results of released tasks](independent-check.md#the-check-of-the-new-features-with-real-agents), so the read counts only if the task sets `max_work_fraction`.
 
 ## The policy
 

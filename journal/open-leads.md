@@ -10,6 +10,7 @@ The testers, all models, had no time for these. None was repeated with a control
 - One `backup prune` of an S3 store took 55 s under load.
 - A cancelled member is still charged for inherited leases. Its sibling's `window_share` was 0.61 to 0.87 over 120 s.
 - A grant's `commit_wall_time` fell while its task was stopped, probably a repeated grant with a new timestamp.
+- While a cell had no leader, the dashboard showed its previous view without an alert for about 20 s. By the code, its proxy waits for the same `unavailable` from each coordinator in turn.
 - Boxes behind a revoked gateway are briefly listed as online.
 - With round trips of 3.2 s between all aggregators, nothing is published. A cut-off site's first election takes 34 to 54 s.
 - Tracebacks: uvloop's "handler is closed" during upgrades from `d384105`, a `RuntimeError` of a gateway that was stopped during a fetch, and "Fatal error on SSL protocol" under overload.
@@ -19,7 +20,7 @@ The testers, all models, had no time for these. None was repeated with a control
 
 - Workload files have no `target_updates`, so `bench workload` and `bench faults` never reach a round with one commit.
 - A submission does not name the sites of other cells that will withhold a metric.
-- A restarted agent does not wait for earlier receipts. With random kills, 64 published updates had no wrong residual.
+- The timeout of a request for a subtotal follows the sums' stored size, which for packed sums omits their decoding. The reducer then adds them itself.
 - After a split, inherited uploads are sized by one group's model.
 - `replace --host` keeps the old `listen_host`, unless it is a loopback address: a real run changed that one.
 - A restore with a clock that is behind writes a seed that counts as used. By the code, that also needs an outdated cluster directory and outdated `access.json` files.
@@ -32,8 +33,8 @@ The testers, all models, had no time for these. None was repeated with a control
 - Reproduced on real processes, also on 92ef98a, and unchanged:
   - A sandboxed trainer without `network` can bind `127.0.0.1`, but not `localhost` or its host name. The sandbox has no `/etc/hosts`, and promises no network.
   - `task status` of d384105 fails on a task with `best_metric` or `privacy`, and names the key, as in 7.53. It works on a task without later keys, and so does `task list` beside them.
-- Reproduced and fixed: `submit_tasks(zip(...))` (7.359), and a [repeated upload that starved](inline-leases.md#a-repetition-that-starved).
 - Reproduced and fixed: a profile of an untrusted authority gets advice, `rotate start` names its wait, and `cluster members` names a refused certificate.
+- Reproduced and fixed: `submit_tasks(zip(...))` (7.359), a restarted agent that did not wait for earlier receipts, and a [repeated upload that starved](inline-leases.md#a-repetition-that-starved).
 - Reproduced, but no promise covers them: a pulled `Model` cannot be pickled, though its `to_numpy()` can. A first enrolment without a quorum exits; its error names the cause, and needlessly advises a proxy.
 - Reproduced with real agents, and unchanged:
   - A paused worker delayed a task that needs all four boxes by 23 to 28 s, in 6 of 6 pauses. A box noticed after up to 17 s, by its heartbeat, then asked that worker for 5 s, and waited 3 s to repeat its update. A shorter heartbeat would make an overloaded worker's boxes reconnect together.
