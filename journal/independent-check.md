@@ -531,3 +531,80 @@ every node and a restore at the end. None of the 230 and 269 receipts was missin
 | `test_lost_leases.py`, `scheduling/test_policy.py` | Stricter. Two expected failures now pass and moved. The slow uplink may lose 20 leases in all, not 25, but its limit of 5 revocations is gone. Slow hospitals have a new limit of 2.5% revoked. |
 | `storage/test_replication.py`, `gateway/test_rights.py`, `gateway/test_overload.py` | Stricter: an unaligned size, direct I/O, and more assertions. |
 | `faults/test_failed_worker.py`, `test_aggregation_credits.py`, `test_bundles.py`, `scheduling/test_rules.py`, `test_roles.py` | As strict: helpers moved or were renamed, and a fixture and a route were added. |
+
+## The check of the new features with real agents
+
+Another model, which wrote none of the product before its fixes below, listed the promises from the manual before it read the source.
+
+| Promise | Source | Checked by |
+| --- | --- | --- |
+| A receipt's update is once in each of its tasks, or pending; a rejected one in none | Promise 1 | The agents' logs against the manifests |
+| A version is the aggregation of its manifest: staleness, local work, optimizers, statistics, integers, merged trunks and the rounding's residual | aggregation.md | A float64 reference that runs freely from version 0 |
+| Versions are gapless, immutable and linearizable; the minimum and `min_sites` hold; a minority does nothing | Promises 2, 4, 5 | A reader on each coordinator, and the existing checks |
+| Capacity and share | Promise 3 | Only the existing scenarios |
+| A trainer gets exactly its version or keyframe, through patches, frozen tensors and a deleted namesake's cache | aggregation.md, researcher.md | Each tensor's checksum in every call |
+| Local tensors persist, pass to a fork, and enter no version | researcher.md | A counter in them |
+| Private updates are clipped, each version has new noise of the stated size, and a restore spends the budget | privacy.md | The noise's statistics; a fork after the restore |
+| A backup has every update acknowledged before it, with residuals and moments, also in S3 after `prune` | deployment.md | The reference continues through each restore |
+| No training that ends under a pause, a withdrawal or closed hours counts, also through a move, a failover or a restore | sites.md, cells.md | The trainers' times |
+| A quota refuses growth, survives a failover and stops no round | usage.md | Submissions, forks, changes and pins over it, with two cells |
+| An evaluation and its arrays count each box once; a fork continues its parent's state | researcher.md, statistics.md, experiments.md | Each box's own loss, and a one-hot array |
+| Agents and the CLI of `9d0441e` work, and such agents get no lease that needs a new feature | CHANGELOG.md | Those agents beside new ones; that CLI's pull of every task |
+| The counts of the API and the dashboard add up the cells | cells.md | The manifests' counts; the pages in Chromium, once |
+| Training continues through a rotation of the authorities | operations.md | One run of 22 minutes that restarted no box or gateway |
+
+### Method
+
+Four to six real agents ran a trainer whose delta is seeded noise for each task, box and base version. It logged every call. The tasks retained 8 or 30 versions, so
+deletions ran too, and a reader pulled each version in time. Faults, operations and readers were those of `tests/independent`. The trainer and its
+reference were scratch scripts, and are not in the repository; the scenario `short_rounds` is.
+
+At a low rate, the rounding noise of a `quantized` task exceeds one update. But the updates are nearly orthogonal, so the exact last version's error can be
+projected on each. The limit is 6 deviations, and a lost update would give 8 to 300. In a private task it would give only 2 to 13, so there the check can miss one.
+A dropped entry, a repeated one and a subtracted update were each reported.
+
+### What it found
+
+No run lost or repeated an update. Each defect's test failed before its fix.
+
+| Defect | Found by | Resolution |
+| --- | --- | --- |
+| In a task with only `min_work_fraction`, a trainer that rounds the fraction to whole epochs had its full delta divided by the grant. It got 2.4 times the weight of the same trainer on an agent of `9d0441e`. | A real cluster with both agents | The read counts only with `max_work_fraction`, which no released task has. An exact reader loses its normalization there, as in that release. |
+| A trainer that looped over `iterate_steps` in a subprocess did 3 times the work and counted as 1. The shortened manual had lost the warning. | Comparing the manuals | The subprocess returns its counts through a file. Treating a pickled context as read would have missed forks, and misjudged a `DataLoader`'s workers. |
+| A restarted agent did not wait for its earlier receipt, so with a silent worker its next `int8` update carried an outdated residual. | An open lead, with a scripted worker | It waits, as for its own process's updates. |
+| `keyframe_steps` omitted a large tensor that training left unchanged, although the first round received it rounded. The versions were right. | The checksums | It lists every rounded tensor. |
+| The manual and the status said that only a cell with sites delays rounds. So does one whose sites have moved away. | Pausing such a cell for 25 s | The texts say so. The behaviour is unchanged. |
+
+The shortened manual had also lost five statements, on site rules, error feedback, rounded versions and local tensors. They are back.
+
+### Wrong guesses, and the check's own errors
+
+- I expected rounds with one commit to break a backup or the noise. About 280 private versions with one commit, and four restores among such rounds, were right.
+- A cut link seemed to stall tasks for up to 50 s. The versions had no gap over 10 s: the harness read through the cut-off coordinator.
+- The tolerance for 16-bit updates was 1e-4, which momentum exceeded twice, with 1.3e-4 at most. In that run every update's coefficient was right within 0.012%. It is now 5e-4.
+- A cancelled task's last version is rounded, which shrinks its noise and its last updates. The projection and the variance now judge only exact versions.
+- The reference took a merged `fedavgm` job's staleness from a head's weights, not the trunk's.
+- One run failed a second node before the first had rejoined, and waited, as documented. Another gave boxes 40 s to renew, where they check every 60 s.
+- `/v1/sites` adds a deleted namesake's updates to a task's count, as in `9d0441e`.
+
+### Runs
+
+Between `72a84853` and `05fe3d7b`, 19 runs with real agents had 24,398 receipts and 6,674 versions, and eight scenarios of `tests/independent` had 15,834 receipts. They showed only what is listed above.
+The worst shares of `share` at `05fe3d7b`, with seed 13, were 0.935, 0.937, 0.988 and 1.014.
+
+The repeat at `aa31ccae`, with seed 21, ran three clusters at a time on four cores, at a machine load of 60 to 87. No run reported a violation.
+
+| Run | Seconds | Receipts | Versions | Covers |
+| --- | --- | --- | --- | --- |
+| One commit | 580 | 2,159 | 628 | 277 such versions, 73 of them private; forks; restores from a directory and S3 |
+| Mixed agents | 389 | 1,242 | 509 | Quantized, elastic, frozen and local tensors; a rolling restart; a restore |
+| Partitions | 266 | 867 | 237 | Full, one-way and single-link cuts; no quorum for 7 to 24 s |
+| Slow links | 327 | 80 | 20 | Kills of nodes, a gateway and agents, and damaged spools, during long transfers |
+| `three` | 438 | 1,579 | 570 | 19 faults, with capacity |
+| Merged families | 454 | 654 | 255 | Packed sums, splits, a move and a restore, with two cells |
+
+Three runs with two cells gave no verdict, because their reader missed a version before its deletion. Two misses followed a node's failure. On those cores a pull with a killed leader took 0.26 s, and 1.1 s
+at most, which is too slow for those tasks' versions; the reader's own errors were not logged. The one with packed sums was not repeated, and these were stopped unfinished: cells with site rules and quotas; `min_sum_size`.
+
+Not covered: zones, demotion, the rotation and the share at `aa31ccae`; five coordinators; several workers on a node; models over 2 MB; bundles, GPUs and `min_boxes`; `train_merged`; the
+amounts of a quota and of the usage account; what leaves a box; a real power loss.
