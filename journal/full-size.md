@@ -38,6 +38,23 @@ A sum is packed only up to half of the dense size, so that a busy job's decoding
 which bounds the decoding that a lost reducer's successor repeats. Workers that serve boxes directly still store dense sums: there a fast store would keep the batches small, and
 nothing would bound the reducer's load.
 
+### Reservations filled the spools
+
+The second attempt (`ccd2e51d`) carried the load on three machines, with 350 updates a second. After the zone's loss at 590 s, receipts were slower, and each
+held update still reserved its cap, which is 7 times its mean size. One gateway held 0.8 GB and had all of its 5.2 GB reserved; up to five gateways shared a disk of 24 GB.
+Leases then went to the centre, whose links and disks filled. The run had a share of 0.51, 64,688 updates an hour and a lag of up to 188 s. It lost and doubled
+none of 372,000 acknowledged updates, through full disks and 21 losses of the quorum.
+
+An uploaded update now reserves its reported size. The third attempt also had at most three gateways on a disk, so that change's own gain is not known.
+
+### A short outage closed every connection
+
+The third attempt (`ddcbe3c9`) was healthy until the zone's loss. The survivors' links were then saturated by repairs and the due rounds, and their machines lost a quarter of their CPU time to other
+tenants. They lost the quorum for 5 to 7 s at a time (K18). After 4 s without a leader each gateway closed its boxes' connections, and 83% of the boxes went to the centre, whose disks were full
+within 120 s. We stopped it. The first `national` attempt failed by the same rule, and [its section](#national) has the change.
+
+**The next question:** do three machines suffice with that change, and if not, does a centre with separate coordinators and six aggregators? Both run at the same time.
+
 ## `national`
 
 One machine carried 9,000 real boxes of this workload, and 300,000 mock ones ([national.md](national.md)). A lease costs the simulated fleet 5.3 ms and the workers 5.5 ms, so the
