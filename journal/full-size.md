@@ -62,3 +62,8 @@ whole workload's 9,400 leases a second need over 100 cores.
 
 **The question for separate machines:** do 300,000 real connections, with real sums and 200 tasks' publications, keep every promise through the reconnection, the kill and the cut-off? The
 smallest cluster has three coordinators, a driver, 14 aggregators and 18 machines of boxes, each with 8 cores. That is about twice the measured need, for the tunnelled network and the reconnection.
+
+## Power loss
+
+Killed processes leave the page cache intact, so the campaigns on one machine cannot show a missing fsync. **The question for separate machines:** do the new write paths, which are cells' logs,
+resumed and inline uploads, packed sums and patches, lose an acknowledged update when unsynced writes are dropped? Three small central machines, two of gateways, two of boxes and a driver suffice.
