@@ -26,6 +26,7 @@ A file describes the commit that it names, and [the docs](../docs/architecture.m
 - [Credits](credits.md)
 - [Headroom on separate machines](headroom.md)
 - [Scale](scale.md)
+- [Figures from before compression and cells](figures-9d0441e.md)
 - [Compressed updates and cells on separate machines](full-size.md)
 
 ## The path of an update

@@ -55,6 +55,28 @@ within 120 s. We stopped it. The first `national` attempt failed by the same rul
 
 **The next question:** do three machines suffice with that change, and if not, does a centre with separate coordinators and six aggregators? Both run at the same time.
 
+### Three machines and nine
+
+Both ran `c43f6331`, with `spool_budget_mb = 19000` on the gateways.
+
+| | Three machines of 8 cores | Three coordinators of 2, and six aggregators of 4 |
+| --- | --- | --- |
+| Before the zone's loss | 209,000 updates in 579 s; lag up to 16 s in the first 345 s | The same rate; lag up to 22 s |
+| After it | The quorum was lost about every 10 s, the boxes left their gateways within 130 s, and we stopped it | One election, and every promise kept |
+| A survivor's link, MB/s received | 50 to 235 | 135 on average, and up to 278 |
+
+**The target of three machines was missed.** The least that two survivors must receive is the updates and one copy, 360 MB/s together, before compaction, repairs and models. That is 70% of
+what these machines can take, on the links that also carry etcd's heartbeats. One survivor also reported 80% to 90% CPU while its processes used a third of that, so the
+run does not separate the link from a contended host. With 10 Gbit/s links the traffic would be 15%, but no run shows that three machines then suffice.
+
+The lag of over 10 s is always that of the six tasks of 100 to 200 MB, which are due together. In the logged cases, adding took 7 to 15 s and storing the model and its residual 4 to 11 s, on links that also carried sums.
+
+| Not built | Expected gain |
+| --- | --- |
+| Store a version as its patch, and let each holder apply it | Half of a publication's bytes |
+| Compact by bytes instead of by sums | About 10% of the centre's traffic, and a longer repetition after a reducer's loss |
+| Reserve a running lease's expected size instead of its cap | A gateway's spool could be a quarter as large, but could overflow |
+
 ## `national`
 
 One machine carried 9,000 real boxes of this workload, and 300,000 mock ones ([national.md](national.md)). A lease costs the simulated fleet 5.3 ms and the workers 5.5 ms, so the
@@ -63,7 +85,40 @@ whole workload's 9,400 leases a second need over 100 cores.
 **The question for separate machines:** do 300,000 real connections, with real sums and 200 tasks' publications, keep every promise through the reconnection, the kill and the cut-off? The
 smallest cluster has three coordinators, a driver, 14 aggregators and 18 machines of boxes, each with 8 cores. That is about twice the measured need, for the tunnelled network and the reconnection.
 
+### The first attempt
+
+It ran `a151e90c` at time scale 1, with 12 aggregators and 22 machines of boxes. All 300,000 boxes connected within 40 s, and the cells acknowledged 9,500 updates a second.
+
+| | |
+| --- | --- |
+| Coordinators' machines, before any fault | 80% to 97% of their cores: a leader 0.65 to 0.8, a follower 0.33, and etcd 0.8 |
+| Publish lag | Up to 26 s. A saturated cell let the root's frames queue ([national.md](national.md)) |
+| The reconnection | 35 s after it began, etcd lost its quorum for 7 s. Every worker then closed all of its boxes, and the cluster had not recovered 120 s later |
+
+We had sized the aggregators and the fleet, which stayed near half of their cores, and not the followers. Every coordinator replays every cell's log, so more coordinators would not help.
+
+| Change | Reason | Its own gain |
+| --- | --- | --- |
+| A worker keeps its boxes for up to 24 s while a majority of the coordinators knows no leader | Closing them helps only if another worker has a leader. A majority meets every quorum, so none has. | In the second attempt's drain the quorum was lost for 8 s, and the 283,353 boxes stayed online. Three central machines still failed with it. |
+| etcd runs at niceness -10, where that is permitted | Its heartbeats competed with twelve busy coordinators. Lowering the other servers instead would put them behind every other program of a shared machine. | Not isolated |
+| The cells' snapshots are staggered and rarer | All twelve were encoded on one machine in the same second. | Not isolated |
+
+### The second attempt
+
+It ran `635c5e4f` at time scale 0.72, which is the target's rate, with 18 machines of boxes. The coordinators were the fastest three of 16 machines, whose times for one loop differed by up to 1.8 times.
+So the changes and the lower rate are not separated. [Performance](../docs/performance.md#the-national-network) has the result.
+
+- The coordinators used 3.9 to 4.5 cores on average, and up to 7.6. Aggregators and the fleet used about 3 of 8.
+- 30 workload seconds after the reconnection, the boxes and their leases were all back.
+- The root had returned to the restarted machine by itself, so the cut-off machine led four other cells.
+- **The quorum was lost twice without a fault:** for about 10 s while the boxes first connected, before the run's start, and for 8 s in the drain. We did not find the causes.
+- **Pausing all 200 tasks at the end delayed the 127 versions that were then due by up to 34 workload seconds.** The root resigned meanwhile, because it heard no aggregator, so it was probably saturated. It was not profiled.
+- The first tasks took the fleet during the submissions, so about 430,000 leases were suspended at 44 s.
+
 ## Power loss
 
 Killed processes leave the page cache intact, so the campaigns on one machine cannot show a missing fsync. **The question for separate machines:** do the new write paths, which are cells' logs,
 resumed and inline uploads, packed sums and patches, lose an acknowledged update when unsynced writes are dropped? Three small central machines, two of gateways, two of boxes and a driver suffice.
+
+Both runs were of `aa31ccae`, and [lost nothing](../docs/performance.md#power-loss). In the first, the gateways did not return: our script had not synced their policy files, which the power loss emptied. Their error
+named the missing identity and `state_directory`, and their boxes went to the centre. The second run repeated that fault, and their boxes returned to the gateways.

@@ -10,7 +10,6 @@ and "Proof" that the journal shows two cases that no rule can tell apart, or a b
 | K2 | Synchronous tasks miss the share | `scheduling/test_synchronous_share.py::test_staggered_tasks_keep_their_shares`, `scheduling/test_known_misses.py::test_workload_keeps_the_share` | Yes |
 | K3 | Slow boxes cost the share | `scheduling/test_known_misses.py::test_workload_keeps_the_share` | Yes |
 | K4 | Boxes without suspension cost the share | `scheduling/test_known_misses.py::test_workload_keeps_the_share`, `scheduling/test_generated_share.py::test_long_leases_arriving_without_room_keep_the_share` | Yes |
-| K13 | A saturated leader costs the share, on 68 machines | None | No |
 | K15 | Short leases at `max_leases` miss the share | `scheduling/test_known_misses.py::test_workload_keeps_the_share` | Proof |
 | K18 | Transfers cost the quorum | `faults/test_queued_links.py::test_equal_queues_on_all_links_start_no_election` | Yes |
 | K19 | Slow receipts add sums | `leadership/test_pools.py::test_slow_receipts_add_no_sums_to_a_congested_link` | Yes |

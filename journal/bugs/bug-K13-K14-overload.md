@@ -1,10 +1,11 @@
-# K13 and K14 The share under a saturated leader or overloaded workers (K14 fixed in simulation, K13 open)
+# K13 and K14 The share under a saturated leader or overloaded workers (K14 fixed in simulation, K13 by cells)
 
 - **Found by:** the developers of an earlier round, models, in their own measurements.
 - **How it showed:** 0.822 with 120,000 boxes after a mass reconnection (K13). Under overload the least share was 0.58 to 0.93 of the median, and near capacity the worst share was 0.83 (K14).
 - **Cause of K14 in simulation:** some jobs take a burst of leases before the first limits exist. `CreditAllocator` then lowered their limits by up to half until their windows had the median share. The windows that began after the burst contained only that repayment. The cause of K13 is not established. See [headroom](../headroom.md) and [credits](../credits.md).
 - **Fix:** a surplus lowers no limit. That alone left the worst synchronous task of `hard-synchronous` with 0.90 of the median in place of 0.92, so the exponent of the upward correction rose from 3 to 6, which gives 0.94.
 - **Test:** `test_tenfold_overload_is_divided_equally` in `tests/leadership/test_credits.py`. It was a strict xfail with a limit of 0.90, and now passes with 0.95.
+- **K13:** one saturated leader still costs the share, which is now a stated limit. With 12 cells, 300,000 boxes kept it through the same reconnection ([full-size.md](../full-size.md)).
 - **Cost:** none found. The median shares and the updates a second fell by at most 3%.
 
 | Simulated overload | Least over median share before | After |

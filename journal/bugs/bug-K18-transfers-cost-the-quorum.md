@@ -29,4 +29,6 @@ None was kept.
 - With every link stalled for 1.5 s, 20 of 20 stalls ended the term, and in the ten logged ones the leader gave up by itself, at its write timeout of 1.5 s. So pacing and
   etcd's timeout are not enough: that timeout must grow too, and it is also how a leader that is cut off releases its workers. That was not tried.
 
+At full size, the two survivors of a zone's loss lost the quorum again and again, and the fleet's work collapsed: see [full-size.md](../full-size.md).
+
 `--separate-coordinators` avoids the problem. `faults/test_queued_links.py` is a strict xfail. It delays all links equally, so pacing would need another test.
