@@ -6,7 +6,6 @@ The testers, all models, had no time for these. None was repeated with a control
 
 - With 300,000 boxes, pausing 200 tasks at once delayed their versions by 48 s, and the quorum was [lost twice without a fault](full-size.md#the-second-attempt).
   `lomara bench drive` then seems to have taken the status without a leader for an idle fleet, and ended its drain early.
-- The 79 kB workload costs the workers [29% more](inline-leases.md#results) than at `9d0441e`, in three alternating runs. No control isolates the cause.
 - A real `national` run of 1,500 boxes on 8 cells missed the share for 34 of 200 tasks, on an overloaded machine.
 - A real elastic synchronous workload had a share of 0.85, against 0.89 in simulation.
 - One `backup prune` of an S3 store took 55 s under load.
