@@ -12,6 +12,7 @@ from lomara.core.cells.changes import send_changes
 from lomara.core.cells.outbox import broadcast_setting
 from lomara.core.cluster import requests
 from lomara.core.cluster import restore as history
+from lomara.core.cluster.upgrade import raise_cluster_version
 from lomara.core.context import Context
 from lomara.core.evaluations import results as evaluations
 from lomara.core.jobs import composition as jobs
@@ -87,7 +88,7 @@ def apply_command(context: Context, command: commands.Command) -> None:
         case commands.SetCopyCount(copy_count):
             state.copy_count = copy_count
         case commands.SetClusterVersion(version):
-            state.cluster_version = max(state.cluster_version, version)
+            raise_cluster_version(context, version)
             broadcast_setting(state, command)
         case commands.SetStorageQuota(tenant, storage_bytes):
             if storage_bytes is None:

@@ -36,6 +36,7 @@ from lomara.protocol.resources import Resources
 from lomara.protocol.site_api import SiteRules
 from lomara.protocol.tasks import Member, ModelInfo, TaskSpec, TaskStatus
 from lomara.protocol.values import Record
+from lomara.protocol.versions import MAX_CLUSTER_VERSION
 from lomara.protocol.work import WorkBounds
 
 # The lowest format of log batches and snapshots that `core` implements, and the first cluster
@@ -655,7 +656,7 @@ class ClusterState(Struct):
     remote_blobs: dict[str, StoredBlob] = {}
     dormant_jobs: set[str] = set()  # By name: see jobs/dormancy.py. Never iterated.
     named_sites: set[str] = set()  # By any task so far: see Capacity.site. Never iterated.
-    cluster_version: int = FORMAT_VERSION  # See protocol/versions.py. It never falls.
+    cluster_version: int = MAX_CLUSTER_VERSION  # See protocol/versions.py. It never falls.
     storage_quotas: dict[str, int] = {}  # In the root: bytes by tenant.
 
     @property
@@ -713,3 +714,10 @@ class ClusterState(Struct):
     @property
     def online_box_count(self) -> int:
         return sum(len(worker.boxes) for worker in self.workers.values())
+
+
+def create_initial_state(time_scale: float, cell: int) -> ClusterState:
+    """Return the state before a log's first batch, which an earlier release may have written."""
+    return ClusterState(
+        copy_count=1, time_scale=time_scale, cell=cell, cluster_version=FORMAT_VERSION
+    )

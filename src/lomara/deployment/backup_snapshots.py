@@ -5,7 +5,7 @@ from pathlib import Path
 import msgspec
 
 from lomara.consensus.cuts import CUT_PREFIX, LogContent, LogCut
-from lomara.core.state import ClusterState
+from lomara.core.state import ClusterState, create_initial_state
 from lomara.leadership.controller import Controller
 from lomara.leadership.formats import decode_batch, decode_snapshot, is_earlier_format
 from lomara.protocol.cells import ROOT_CELL
@@ -42,7 +42,7 @@ def _replay_log(log: LogContent, cell: int, time_scale: float) -> bytes:
     if log.snapshot:
         controller = Controller.load(log.snapshot)
     else:
-        controller = Controller(ClusterState(copy_count=1, time_scale=time_scale, cell=cell))
+        controller = Controller(create_initial_state(time_scale, cell))
     for batch in log.batches:
         controller.replay(decode_batch(batch))
     return controller.save()

@@ -2,7 +2,7 @@
 
 import msgspec
 
-from lomara.core.state import ClusterState
+from lomara.core.state import FORMAT_VERSION, ClusterState
 from lomara.migration import steps
 from lomara.migration.conversion import convert_struct
 from lomara.migration.frozen.core import state as frozen
@@ -39,6 +39,7 @@ class EarlierReplica:
         for prepare_state in steps.PREPARATIONS:
             prepare_state(context)
         state = convert_struct(context.state, ClusterState)
+        state.cluster_version = FORMAT_VERSION
         for complete_state in steps.COMPLETIONS:
             complete_state(context.state, state)
         # Decoding checks every field's type, and ends any sharing of mutable values.

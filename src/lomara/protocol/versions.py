@@ -8,7 +8,7 @@ gateway implements it. Until then they work beside those of the previous release
 
 import re
 
-MAX_CLUSTER_VERSION = 4  # The highest that this release implements.
+MAX_CLUSTER_VERSION = 5  # The highest that this release implements.
 # Of a box's upgrade request. Unlike a field of its Hello, a worker of any release accepts it.
 VERSION_HEADER = "lomara-version"
 UNKNOWN_VERSION = "unknown"  # The releases before 0.5.0 report none.

@@ -8,7 +8,7 @@ import hashlib
 from functools import cache
 from pathlib import Path
 
-RELEASE = "0.5.0"
+RELEASE = "0.6.0"
 _SOURCE_SUFFIXES = (".py", ".js", ".css", ".html", ".toml")
 
 

@@ -21,7 +21,7 @@ from lomara.coordinator.replication.takeover import TakeoverTimeout, get_success
 from lomara.coordinator.replication.term import Term
 from lomara.coordinator.replication.upgrade import Upgrade
 from lomara.core.commands import Command, RecordResignation
-from lomara.core.state import ClusterState
+from lomara.core.state import create_initial_state
 from lomara.leadership.controller import Controller
 from lomara.leadership.formats import LaterFormatError, decode_batch, is_earlier_format
 from lomara.protocol.errors import LomaraError
@@ -82,8 +82,7 @@ class Driver:
 
     def _create_controller(self) -> Controller:
         """Every replica starts from the same state. The first leader logs the copy count."""
-        time_scale = self._config.cluster.time_scale
-        state = ClusterState(copy_count=1, time_scale=time_scale, cell=self._config.cell)
+        state = create_initial_state(self._config.cluster.time_scale, self._config.cell)
         return Controller(state, timing=self._config.timing)
 
     @property

@@ -16,12 +16,19 @@ from lomara.coordinator.links.workers import WorkerLink
 from lomara.coordinator.replication.snapshots import SnapshotWriter
 from lomara.coordinator.replication.write_priority import WritePriority
 from lomara.coordinator.site_hours import list_clock_commands
-from lomara.core.commands import RecordResignation, RestoreBackup, SetCopyCount, SetZones
+from lomara.core.commands import (
+    RecordResignation,
+    RestoreBackup,
+    SetClusterVersion,
+    SetCopyCount,
+    SetZones,
+)
 from lomara.leadership.controller import Controller
 from lomara.leadership.formats import encode_batch
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.identifiers import create_history_id
 from lomara.protocol.link_pacing import get_frame_interval
+from lomara.protocol.versions import MAX_CLUSTER_VERSION
 
 # Advancing cluster time visits every job, so it happens at most this often, and at most this many
 # times in the interval of paced batches.
@@ -170,6 +177,8 @@ class Term:
 
     async def run(self, epoch: int, index: int) -> None:
         """Lead until the log refuses an append. `index` is that of the last applied batch."""
+        if self._controller.state.is_root and not self._controller.state.leader:  # An empty log.
+            self._controller.apply(SetClusterVersion(MAX_CLUSTER_VERSION))
         if epoch - self._controller.state.epoch >= RECOVERY_EPOCH_INCREMENT:
             self._controller.apply(RestoreBackup(create_history_id()))
         self._controller.start_epoch(epoch, self._config.name)

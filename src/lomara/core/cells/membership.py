@@ -9,6 +9,7 @@ from lomara.core.cells.messages import RootSettings, SiteAssigned, SiteMoving
 from lomara.core.cells.moves import export_drained_sites, set_site_cell, start_move
 from lomara.core.cells.outbox import send_message
 from lomara.core.cells.state import Peer, Quota, SiteMove
+from lomara.core.cluster.upgrade import raise_cluster_version
 from lomara.core.context import Context
 from lomara.core.jobs.demand import refresh_demand
 from lomara.core.state import ClusterState
@@ -48,7 +49,7 @@ def send_settings(state: ClusterState, cells: Iterable[int]) -> None:
 def apply_settings(context: Context, settings: RootSettings) -> None:
     state, previously_revoked = context.state, context.state.revoked
     state.tenant_weights = settings.tenant_weights
-    state.cluster_version = max(state.cluster_version, settings.cluster_version)
+    raise_cluster_version(context, settings.cluster_version)
     state.site_cells = settings.site_cells | state.site_cells  # It may have exported a site.
     state.enrolled_boxes = settings.enrolled_boxes
     state.enrolled_gateways = settings.enrolled_gateways

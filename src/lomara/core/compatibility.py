@@ -1,0 +1,34 @@
+"""The rules that wait for cluster version 5.
+
+Replicas replay commands, so a cluster at version 4 must compute what release 0.5.0 computes, and
+must log and send only what that release decodes. Each predicate names one rule, command or message
+of version 5. Only this module compares the cluster version, so the predicates and their other
+branches can be deleted together. cluster/upgrade.py converts the state when the version rises.
+"""
+
+from lomara.core.state import ClusterState
+
+
+def _has_version_5(state: ClusterState) -> bool:
+    return state.cluster_version >= 5
+
+
+# Blobs, receipts and histories.
+
+
+# Operations across cells.
+
+
+# Evaluations and the best version.
+
+
+# The keys of a task.
+
+
+# Merged jobs and the limits on an update.
+
+
+# Sums of sites with min_sum_size.
+
+
+# Reports of boxes, and the bounds on a batch.
