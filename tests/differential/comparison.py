@@ -76,7 +76,12 @@ def compare_manifests(record: RunRecord, task: str) -> Iterator[str]:
             if not 0 <= entry["staleness"] <= max_staleness:
                 yield f"manifest {number} has {entry}, with {max_staleness=}"
         if updates := list_updates(record, task, number):
-            scale, expected_scale = version.manifest["work_scale"], compute_work_scale(updates)
+            manifest = version.manifest
+            scale = (
+                manifest["work_scale"],
+                manifest.get("trunk_work_scale") or manifest["work_scale"],
+            )
+            expected_scale = compute_work_scale(updates, True), compute_work_scale(updates, False)
             if scale != pytest.approx(expected_scale):
                 yield f"manifest {number} has work_scale {scale}; expected {expected_scale}"
     for (box, base_version), count in counts.items():

@@ -47,9 +47,12 @@ def describe_update(record: RunRecord, task: str, number: int, entry: Json) -> U
     return Update(box, base_version, discount, tasks, counts[task], trunk_count, work_fraction)
 
 
-def compute_work_scale(updates: list[Update]) -> float:
-    weights = [update.trunk_count * update.discount for update in updates]
-    return fmean([update.work_fraction for update in updates], weights)
+def list_weights(updates: list[Update], is_head: bool) -> list[float]:
+    return [(x.own_count if is_head else x.trunk_count) * x.discount for x in updates]
+
+
+def compute_work_scale(updates: list[Update], is_head: bool) -> float:
+    return fmean([update.work_fraction for update in updates], list_weights(updates, is_head))
 
 
 def list_updates(record: RunRecord, task: str, number: int) -> list[Update]:
@@ -101,24 +104,26 @@ class TaskReference:
         self._spec, self._versions = record.tasks[task].spec, record.tasks[task].versions
         self._residuals: dict[tuple[str, str], np.ndarray] = {}  # By box and tensor.
         self._moments: dict[str, tuple[np.ndarray, np.ndarray]] = {}
-        self._recent_staleness = 0.0
+        self._recent_staleness = {False: 0.0, True: 0.0}  # Of the trunk and of the head.
         self._version_residuals: Tensors = {}
         if record.tasks[task].has_parent_state:
             name, number = record.tasks[task].parent
             parent = TaskReference(record, name)
             list(islice(parent.compute_versions(), number))
-            self._moments, self._recent_staleness = parent._moments, parent._recent_staleness
+            self._moments = parent._moments
+            staleness = max(parent._recent_staleness.values())
+            self._recent_staleness = dict.fromkeys(self._recent_staleness, staleness)
             self._version_residuals = parent._version_residuals
 
     def compute_versions(self) -> Iterator[Tensors]:
         """Yield versions 1 and later, in float64, before integers or patches are rounded."""
         for number, previous in enumerate(self._versions[:-1], 1):
             updates = list_updates(self._record, self._task, number)
-            staleness = np.average(
-                [number - 1 - update.base_version for update in updates],
-                weights=[update.trunk_count * update.discount for update in updates],
-            )
-            self._recent_staleness = max(staleness, 0.9 * self._recent_staleness)
+            stalenesses = [number - 1 - update.base_version for update in updates]
+            self._recent_staleness = {
+                is_head: max(fmean(stalenesses, list_weights(updates, is_head)), 0.9 * previous)
+                for is_head, previous in self._recent_staleness.items()
+            }
             exact = {
                 name: self._compute_tensor(name, tensor, updates)
                 + self._version_residuals.get(name, 0)
@@ -154,7 +159,8 @@ class TaskReference:
         mean_delta = np.tensordot(weights, deltas, 1) / counts.sum()
         if previous.dtype.kind == "i":
             return previous + mean_delta
-        return previous + self._compute_step(name, compute_work_scale(updates) * mean_delta)
+        work_scale = compute_work_scale(updates, self._is_head(name))
+        return previous + self._compute_step(name, work_scale * mean_delta)
 
     def _compute_sent_delta(self, name: str, update: Update) -> np.ndarray:
         """Use the tensor's own precision, as a box does: its last bit can decide a rounding."""
@@ -178,7 +184,7 @@ class TaskReference:
         learning_rate = 1.0
         if optimizer.get("name") == "fedavgm":
             delta = first = 0.9 * first + delta
-            learning_rate = 1 / (1 + 9 * self._recent_staleness)
+            learning_rate = 1 / (1 + 9 * self._recent_staleness[self._is_head(name)])
         elif optimizer.get("name") == "fedadam":
             first, second = 0.9 * first + 0.1 * delta, 0.99 * second + 0.01 * delta**2
             learning_rate, delta = 0.01, first / (np.sqrt(second) + 1e-3)

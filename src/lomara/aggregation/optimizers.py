@@ -114,7 +114,7 @@ def aggregate_round(
     supplies the memory of the model and then of the state, given their sizes. variance_tensors
     has the patterns of the variances among the optimizer's buffer_tensors. add_noise maps each
     floating-point block of `total` to a noisy copy, and with it integer tensors do not change.
-    head_rules has every member's own divisor and patterns, which apply to its head.
+    head_rules has every member's own divisor, patterns and rates, which apply to its head.
     Without `statistics`, the base of every update is `model`. With patch_bits, the result is
     rounded to `model` plus a patch of about that many bits for each parameter. work_scale
     multiplies the mean delta of every tensor but the integers and the statistics.
@@ -138,8 +138,10 @@ def aggregate_round(
             optimizers[name] = _PLAIN_AVERAGE
             statistic_names.append(name)
         else:
-            optimizers[name] = optimizer
-            rules[name] = replace(rules[name], total_weight=rules[name].total_weight / work_scale)
+            learning_rate = rules[name].learning_rate or optimizer.learning_rate
+            optimizers[name] = replace(optimizer, learning_rate=learning_rate)
+            divisor = rules[name].total_weight / (rules[name].work_scale or work_scale)
+            rules[name] = replace(rules[name], total_weight=divisor)
     history = None
     if statistics and statistic_names:
         history = BaseHistory(
@@ -200,7 +202,9 @@ def aggregate_round(
         min_bits = {}
         for name, state in rounding_states.items():
             fraction = measure_feedback(previous_states[name], state)
-            min_bits[name] = compute_stable_bits(fraction, optimizer, mean_staleness)
+            own_staleness = rules[name].mean_staleness
+            staleness = mean_staleness if own_staleness is None else own_staleness
+            min_bits[name] = compute_stable_bits(fraction, optimizer, staleness)
         keyframe_steps = choose_keyframe_steps(model, statistic_names) if has_keyframe else {}
         rounding = round_model(
             model, output, rounding_states, patch_bits, min_bits, keyframe_steps, thread_count

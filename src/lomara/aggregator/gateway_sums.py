@@ -202,7 +202,10 @@ class GatewaySumReceiver:
             check_declared_values(ticket, member)
             if ticket.sum_key != tickets[0].sum_key:
                 raise LomaraError("invalid", "the members of the sum have different base models")
-            updates.append(create_update(ticket, member, member.norm))
+            if not member.member_work_fractions.keys() <= set(ticket.tasks):
+                raise LomaraError("invalid", f"member_work_fractions may name only {ticket.tasks}")
+            update = create_update(ticket, member, member.norm)
+            updates.append(update.set_member_work(member.member_work_fractions))
         counts = Counter(update.lease for update in updates)
         if repeated := [lease_id for lease_id, count in counts.items() if count > 1]:
             raise LomaraError("invalid", f"the sum lists a lease twice: {repeated[0]}")

@@ -57,6 +57,7 @@ def create_grant(
         bulk_address=bulk_address,
         ticket=context.issue_ticket(ticket, lease),
         buffer_tensors=terms.buffer_tensors,
+        head_buffer_tensors=terms.head_buffer_tensors,
         commit_wall_time=context.link.frame_wall_time,
         slices=lease.slices,
         is_uplink_fixed=terms.is_uplink_fixed,

@@ -155,7 +155,9 @@ class RoundAggregator:
             blob = await self._store(model, order.job)
         composed, layout = JobComposed(order.job, order.round_id, blob), parse_layout(model)
         if order.encoding == "quantized":
-            names = list_statistic_names(layout.tensors, order.members, order.buffer_tensors)
+            names = list_statistic_names(
+                layout.tensors, order.members, order.buffer_tensors, order.head_buffer_tensors
+            )
             composed.quantized_size = measure_quantized_size(layout, names)
             if order.needs_keyframe:
                 allocate = self._context.buffers.allocate

@@ -55,6 +55,7 @@ class Ticket(Record):
     patches: tuple[VersionPatch, ...] | None = None
     quantization: Quantization | None = None
     frozen: Blob | None = None
+    pools_head_work: bool = False  # As in LeaseTerms.
 
     @property
     def expiry_time(self) -> float:
@@ -111,6 +112,7 @@ def create_ticket(terms: LeaseTerms, lease: LeaseOrder, site: str) -> Ticket:
     ticket.max_sample_counts = terms.max_sample_counts
     ticket.max_extension_seconds = lease.max_extension_seconds
     ticket.patches = terms.patches
+    ticket.pools_head_work = terms.pools_head_work
     ticket.quantization = terms.quantization
     ticket.frozen = terms.frozen.blob if terms.frozen else None
     return ticket

@@ -28,6 +28,11 @@ def _has_version_5(state: ClusterState) -> bool:
 # Merged jobs and the limits on an update.
 
 
+def has_own_head_rules(state: ClusterState) -> bool:
+    """A merged member's head has its own learning rate, work scale and statistics."""
+    return _has_version_5(state)
+
+
 # Sums of sites with min_sum_size.
 
 

@@ -7,6 +7,7 @@ from itertools import zip_longest
 from typing import Literal
 
 from msgspec import Struct, field
+from msgspec.structs import replace
 
 from lomara.core.cells.state import Peer, PendingSum, Quota, Reopening, RoundCount, SiteMove
 from lomara.core.evaluations.state import (
@@ -192,6 +193,14 @@ class ManifestEntry(Struct, gc=False, omit_defaults=True):
             return self.members[task].weight * (self.weight / self.undiscounted_weight)
         return self.weight
 
+    def select_member(self, task: str) -> "ManifestEntry":
+        """Return the entry of the task's head, without the other members' sample counts."""
+        entry = replace(self, members=None, undiscounted_weight=0.0)
+        if self.members and (member := self.members.get(task)):
+            entry.sample_count, entry.weight = member.sample_count, self.get_member_weight(task)
+            entry.work_fraction = member.work_fraction or self.work_fraction
+        return entry
+
 
 class Sum(Record):
     blob_id: str
@@ -317,6 +326,7 @@ class Job(Struct):
     stored_base_versions: tuple[int, ...] = ()  # Their statistics are in the optimizer state.
     may_have_statistics: bool = True  # False once an aggregation has found none in the model.
     recent_staleness: float = 0.0  # Of the latest version, for fedavgm's default learning rate.
+    head_staleness: dict[str, float] = {}  # Likewise, by each task whose head has another value.
     measure_affinity: bool = False  # True until the family's split is decided.
     summaries: list[RoundSummary] = []
     abort_count: int = 0

@@ -110,10 +110,23 @@ def _compute_mean_norm(updates: Sequence[Update]) -> float:
     return float(np.average([update.norm for update in updates], weights=weights))
 
 
-def _compute_mean_work(updates: Sequence[Update]) -> float:
+def _compute_mean_work(updates: Sequence[Update], task: str = "") -> float:
+    """Use the weights of the task's head, or by default of the trunk."""
     fractions = [update.work_fraction for update in updates]
-    mean = float(np.average(fractions, weights=[update.weight for update in updates]))
+    mean = float(np.average(fractions, weights=[x.get_member_weight(task) for x in updates]))
     return min(max(mean, min(fractions)), max(fractions))  # Rounding must not change equal values.
+
+
+def _pool_head_work(updates: Sequence[Update]) -> Sequence[Update]:
+    """Give each head that has its own weights the mean work by those."""
+    trunk_mean, tasks = _compute_mean_work(updates), {t for x in updates for t in x.members or ()}
+    means = {
+        task: mean
+        for task in sorted(tasks)
+        if any(update.get_member_weight(task) for update in updates)
+        and (mean := _compute_mean_work(updates, task)) != trunk_mean
+    }
+    return [update.set_member_work(means) for update in updates]
 
 
 def compute_pooled_norm(updates: Sequence[Update]) -> float:
@@ -139,6 +152,8 @@ def pool_updates(
     updates: Sequence[Update],
     min_box_count: int | None = None,
     names: Iterable[str] = STANDARD_SCALARS,
+    *,
+    pools_head_work: bool = False,
 ) -> list[Update]:
     """Give every member the sum's mean of each value.
 
@@ -149,6 +164,8 @@ def pool_updates(
     min_box_count = min_box_count or len(updates)
     norm = _compute_mean_norm(updates)
     work_fraction = _compute_mean_work(updates)
+    if pools_head_work:
+        updates = _pool_head_work(updates)
     reports = [(x.scalars, x.get_member_weight) for x in updates]
     scalars = _pool_scalars(reports, names, min_box_count)
     matrices = [update.affinity for update in updates if update.affinity is not None]

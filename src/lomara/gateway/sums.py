@@ -60,6 +60,7 @@ def _describe_member(ticket: Ticket, update: link.Update) -> SumMember:
         update.affinity,
         update.member_sample_counts,
         update.work_fraction,
+        update.member_work_fractions,
     )
 
 
@@ -80,7 +81,10 @@ class CentralSumStore:
         context = self._context
         if context.policy.min_sum_size > 1:
             updates = pool_updates(
-                updates, context.policy.min_sum_size, _list_scalar_names(tickets)
+                updates,
+                context.policy.min_sum_size,
+                _list_scalar_names(tickets),
+                pools_head_work=all(ticket.pools_head_work for ticket in tickets),
             )
         digest = await context.compute_threads.run(compute_digest, total)
         lease_ids = [update.lease for update in updates]

@@ -8,8 +8,9 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from lomara.core.blobs import get_blob
+from lomara.core.compatibility import has_own_head_rules
 from lomara.core.jobs.composition import combine_specs, list_scalars
-from lomara.core.jobs.members import list_buffer_tensors
+from lomara.core.jobs.members import find_head_patterns, list_buffer_tensors
 from lomara.core.jobs.patches import list_lease_patches
 from lomara.core.leases.elastic import list_work_orders
 from lomara.core.leases.extensions import can_extend_leases, get_extension_limit
@@ -103,6 +104,7 @@ def _create_terms(state: ClusterState, lease: Lease) -> LeaseTerms:
     specs = [record.spec for record in list_lease_records(state, lease)]
     task_ids = tuple(task_id for _, task_id in lease.task_keys)
     spec, privacy = combine_specs(specs), specs[0].privacy
+    tasks = state.find_tasks(lease.task_keys)
     limits = tuple(member.max_sample_count or MAX_BOUND for member in specs)
     return LeaseTerms(
         job=lease.job,
@@ -121,7 +123,7 @@ def _create_terms(state: ClusterState, lease: Lease) -> LeaseTerms:
         limits=_create_lease_limits(state, lease),
         max_sample_count=1 if privacy else spec.max_sample_count or MAX_BOUND,
         # A deleted member's head enters no model, so its statistics need no pattern.
-        buffer_tensors=list_buffer_tensors(spec, state.find_tasks(lease.task_keys)),
+        buffer_tensors=list_buffer_tensors(spec, tasks),
         task_ids=task_ids,
         history_id=state.history_id,
         is_uplink_fixed=spec.uplink_mbps is not None,
@@ -134,6 +136,8 @@ def _create_terms(state: ClusterState, lease: Lease) -> LeaseTerms:
         arrays=spec.arrays or None,
         local=describe_local_tensors(state, lease, spec),
         max_sample_counts=limits if len(set(limits)) > 1 else (),
+        head_buffer_tensors=find_head_patterns(state, spec, tasks),
+        pools_head_work=has_own_head_rules(state),
     )
 
 

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from lomara.core.blobs import get_blob
 from lomara.core.jobs.keyframes import needs_keyframe
-from lomara.core.jobs.members import create_head_rules, get_optimizer
+from lomara.core.jobs.members import create_head_rules, find_head_patterns, get_optimizer
 from lomara.core.jobs.patches import plan_patch_bits
 from lomara.core.rounds.learning_rates import (
     compute_mean_staleness,
@@ -64,7 +64,8 @@ def create_aggregation(
     statistics = plan_statistics(state, job, sealed)
     if statistics and not statistics.base_weights:
         manifest["has_lost_base"] = True
-    first_manifest, *other_manifests = encode_manifests(job, sealed, manifest)
+    head_rules = create_head_rules(state, job, sealed)
+    first_manifest, *other_manifests = encode_manifests(job, sealed, manifest, head_rules)
     patch_bits = plan_patch_bits(state, job)
     return AggregateRound(
         inputs=create_inputs(state, job, sealed, pending_blobs),
@@ -74,7 +75,7 @@ def create_aggregation(
         optimizer_members=job.optimizer_members,
         manifest=first_manifest,
         other_manifests=tuple(other_manifests),
-        head_rules=create_head_rules(state, job, sealed),
+        head_rules=head_rules,
         variance_tensors=variance_tensors,
         noise_deviation=noise_deviation,
         statistics=statistics,
@@ -106,4 +107,6 @@ def create_composition(state: ClusterState, job: Job) -> ComposeJob:
     patterns = get_optimizer(state, job)[0].buffer_tensors
     order = ComposeJob(job.name, round_id, job.members, models, trunk, job.spec.encoding, patterns)
     order.needs_keyframe = needs_keyframe(state, job)
+    tasks = [state.tasks[name] for name in job.tasks]
+    order.head_buffer_tensors = find_head_patterns(state, job.spec, tasks)
     return order

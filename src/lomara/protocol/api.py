@@ -579,6 +579,7 @@ class Manifest(Struct):
     head_integer_limits: IntegerLimits | None = None  # Replaces integer_limits in head_tensors.
     rounding: VersionRounding | None = None
     work_scale: float = 1.0  # The mean work_fraction by weight. It multiplies the mean delta.
+    trunk_work_scale: float | None = None  # If set, work_scale applies only to head_tensors.
 
 
 # Credentials.

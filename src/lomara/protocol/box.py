@@ -16,6 +16,7 @@ from lomara.protocol.resources import GpuCount, MemoryMb, Resources
 from lomara.protocol.tasks import (
     BUNDLE_PREFIX,
     Encoding,
+    HeadPatterns,
     Member,
     PrivacySpec,
     TensorOrders,
@@ -62,6 +63,8 @@ EXTENSION_FEATURE = "extension"  # The box may send Extend.
 QUEUED_GRANTS_FEATURE = "queued_grants"
 # No task needs it. A box without it gets no Grant with `work_bounds`, and no SetWork.
 ELASTIC_FEATURE = "elastic"
+# No task needs it. A box without it gets no Grant with both `head_buffer_tensors` and bounds.
+HEAD_STATISTICS_FEATURE = "head_statistics"
 # No task needs it. A box without it gets no Grant with `inline_blobs`.
 INLINE_FEATURE = "inline"
 # From the commit of a queued grant to its latest start. A cut-off box starts none after 10 s.
@@ -290,6 +293,7 @@ class Grant(Message, tag="grant"):
     work_bounds: WorkBounds | None = None
     memory_mb: int = 0
     gpus: int = 0
+    head_buffer_tensors: HeadPatterns | None = None
 
     @property
     def resources(self) -> Resources:

@@ -10,6 +10,7 @@ SumStored without a verdict.
 from typing import Annotated
 
 from msgspec import Meta, field
+from msgspec.structs import replace
 
 from lomara.protocol.arrays import ArrayShapes
 from lomara.protocol.box import (
@@ -33,6 +34,7 @@ from lomara.protocol.quantization import Quantization
 from lomara.protocol.statistics import StatisticsPlan
 from lomara.protocol.tasks import (
     Encoding,
+    HeadPatterns,
     Member,
     OptimizerSpec,
     PrivacySpec,
@@ -112,11 +114,12 @@ class BoxSent(Tagged):
     message: Release | Evaluation | Resolve | Extend
 
 
-class MemberWeight(Record):
+class MemberWeight(Record, omit_defaults=True):
     """One member's part of a merged update."""
 
     sample_count: int
     weight: float  # min(sample_count, its own max_sample_count): the factor of its head's delta.
+    work_fraction: float | None = None  # With min_sum_size: the sum's mean by these weights.
 
 
 class Update(Record):
@@ -141,12 +144,24 @@ class Update(Record):
         return {task: x.sample_count for task, x in self.members.items()} if self.members else None
 
     @property
+    def member_work_fractions(self) -> dict[str, float]:
+        members = (self.members or {}).items()
+        return {task: x.work_fraction for task, x in members if x.work_fraction is not None}
+
+    @property
     def max_weight(self) -> float:
         """The largest factor of any of its tensors in the sum."""
         return max([self.weight, *(self.head_weights or {}).values()])
 
     def get_member_weight(self, task: str) -> float:
         return self.members[task].weight if self.members and task in self.members else self.weight
+
+    def set_member_work(self, work_fractions: dict[str, float]) -> "Update":
+        """Return a copy in which the heads of these tasks have their own work_fraction."""
+        members, trunk = dict(self.members or {}), MemberWeight(self.sample_count, self.weight)
+        for task, work_fraction in work_fractions.items():
+            members[task] = replace(members.get(task, trunk), work_fraction=work_fraction)
+        return replace(self, members=members or None)
 
 
 class SumOrigin(Record):
@@ -372,6 +387,8 @@ class LeaseTerms(Record):
     frozen: FrozenBlob | None = None
     arrays: ArrayShapes | None = None  # For its evaluation leases.
     local: LocalTensors | None = None
+    head_buffer_tensors: HeadPatterns | None = None
+    pools_head_work: bool = False  # Every node accepts SumMember.member_work_fractions.
 
 
 class LeaseOrder(Record):
@@ -543,6 +560,10 @@ class HeadRules(Record):
     total_weight: float
     buffer_tensors: tuple[str, ...]
     variance_tensors: tuple[str, ...]
+    # None: the head has the trunk's value.
+    learning_rate: float | None = None
+    work_scale: float | None = None
+    mean_staleness: float | None = None
 
 
 class AggregateRound(Tagged, tag="MergeRound"):
@@ -605,6 +626,7 @@ class ComposeJob(Tagged):
     encoding: Encoding | None = None  # None from a leader of an earlier release.
     buffer_tensors: tuple[str, ...] = ()  # The patterns of the statistics.
     needs_keyframe: bool = False
+    head_buffer_tensors: HeadPatterns | None = None
 
 
 class CopyBlob(Tagged):

@@ -29,6 +29,8 @@ TaskStatus = Literal["running", "paused", "cancelled", "finished"]
 ConfigScalar = bool | int | float | str
 TrainerConfig = dict[str, ConfigScalar | list[ConfigScalar | list[ConfigScalar]]]
 TensorOrders = dict[str, tuple[str, ...]]  # The `tensor_order` of each task that sets it.
+# By task: the patterns of the statistics in its head, in place of the job's buffer_tensors.
+HeadPatterns = dict[str, tuple[str, ...]]
 BUNDLE_PREFIX = "bundle:"  # No name has a colon.
 MAX_WORK_FRACTION = 10.0
 STANDARD_SCALARS = ("loss", "accuracy")  # Every task accepts these.

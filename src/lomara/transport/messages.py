@@ -18,6 +18,7 @@ from lomara.protocol.values import (
     Blob,
     Digest,
     MemberSampleCounts,
+    Name,
     NonNegativeFloat,
     NonNegativeInt,
     PositiveFloat,
@@ -88,6 +89,8 @@ class SumMember(Struct, forbid_unknown_fields=True, omit_defaults=True, gc=False
     # None: every head has the weight of the trunk in the sum.
     member_sample_counts: MemberSampleCounts | None = None
     work_fraction: PositiveFloat = 1.0
+    # By task, for the heads whose weights give the sum another mean than work_fraction.
+    member_work_fractions: Annotated[dict[Name, PositiveFloat], Meta(max_length=64)] = {}
 
 
 class PutSum(Request, tag="put_sum"):

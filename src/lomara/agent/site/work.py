@@ -307,6 +307,7 @@ class TrainerWork:
             train=train,
             measure_affinity=self._measure_affinity,
             buffer_tensors=grant.buffer_tensors,
+            head_buffer_tensors=grant.head_buffer_tensors,
             frozen_path=None if self._frozen_path is None else str(self._frozen_path),
         )
 

@@ -5,7 +5,7 @@ from msgspec import Struct
 from lomara.agent.training.sources import Signature
 from lomara.protocol.arrays import ArrayShapes, ArrayValues
 from lomara.protocol.quantization import Quantization
-from lomara.protocol.tasks import Encoding, Member, TensorOrders, TrainerConfig
+from lomara.protocol.tasks import Encoding, HeadPatterns, Member, TensorOrders, TrainerConfig
 from lomara.protocol.values import (
     Affinity,
     Digest,
@@ -49,6 +49,7 @@ class WorkRequest(Struct, kw_only=True):
     slot_index: int = 0
     devices: tuple[str, ...] = ()
     work_bounds: WorkBounds | None = None  # None: the update is not normalized for its work.
+    head_buffer_tensors: HeadPatterns | None = None
 
 
 class UpdateSummary(Struct):

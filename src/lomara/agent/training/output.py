@@ -37,7 +37,9 @@ def write_update(
 ) -> str:
     """Return the digest of the update."""
     path = Path(request.lease_directory) / UPDATE_FILE_NAME
-    statistic_names = list_statistic_names(trained, request.members, request.buffer_tensors)
+    statistic_names = list_statistic_names(
+        trained, request.members, request.buffer_tensors, request.head_buffer_tensors
+    )
     try:
         if (quantization := request.quantization) is None:
             return _write_dense_update(request, base, trained, statistic_names, work_fraction)

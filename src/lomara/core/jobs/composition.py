@@ -288,6 +288,7 @@ def create_child(state: ClusterState, parent: Job, group: list[str]) -> Job:
     child.stored_base_versions = parent.stored_base_versions
     child.may_have_statistics = parent.may_have_statistics
     child.recent_staleness = parent.recent_staleness
+    child.head_staleness = {name: x for name, x in parent.head_staleness.items() if name in group}
     retain_blob(state, child.optimizer_state_id)
     if is_waiting_for_members(parent):
         child.measure_affinity = True

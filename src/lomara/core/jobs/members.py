@@ -5,10 +5,17 @@ from itertools import chain
 
 from msgspec.structs import replace
 
+from lomara.core.compatibility import has_own_head_rules
+from lomara.core.rounds.learning_rates import (
+    compute_mean_staleness,
+    compute_recent_staleness,
+    set_default_learning_rate,
+)
+from lomara.core.rounds.normalization import compute_work_scale
 from lomara.core.rounds.staleness import compute_undiscounted_weight
 from lomara.core.state import ClusterState, Job, ManifestEntry, Round, Task
 from lomara.protocol.link import HeadRules, MemberWeight, Update
-from lomara.protocol.tasks import OptimizerSpec, TaskSpec
+from lomara.protocol.tasks import HeadPatterns, OptimizerSpec, TaskSpec
 
 
 def list_buffer_tensors(spec: TaskSpec, tasks: Sequence[Task]) -> tuple[str, ...]:
@@ -16,6 +23,19 @@ def list_buffer_tensors(spec: TaskSpec, tasks: Sequence[Task]) -> tuple[str, ...
     means = chain.from_iterable(task.info.mean_tensors for task in tasks)
     variances = chain.from_iterable(task.info.variance_tensors for task in tasks)
     return (*spec.optimizer.buffer_tensors, *means, *variances)
+
+
+def _have_equal_statistics(tasks: Sequence[Task]) -> bool:
+    return len({(task.info.mean_tensors, task.info.variance_tensors) for task in tasks}) <= 1
+
+
+def find_head_patterns(
+    state: ClusterState, spec: TaskSpec, tasks: Sequence[Task]
+) -> HeadPatterns | None:
+    """Return None if list_buffer_tensors of all members also describes each head."""
+    if _have_equal_statistics(tasks) or not has_own_head_rules(state):
+        return None
+    return {task.spec.name: list_buffer_tensors(spec, [task]) for task in tasks}
 
 
 def get_optimizer(state: ClusterState, job: Job) -> tuple[OptimizerSpec, tuple[str, ...]]:
@@ -47,21 +67,52 @@ def compute_head_total_weight(sealed: Round, task: str) -> float:
     return total_weight or sealed.total_weight
 
 
+def list_head_entries(sealed: Round, task: str) -> list[ManifestEntry]:
+    """Return the round as the task alone would have it. Without any weight, that is the trunk's."""
+    entries = [entry.select_member(task) for entry in sealed.entries]
+    return entries if any(entry.weight for entry in entries) else sealed.entries
+
+
+def compute_head_staleness(job: Job, task: str, entries: Sequence[ManifestEntry]) -> float:
+    """Return the recent_staleness of the task's head after a round of list_head_entries."""
+    previous_staleness = job.head_staleness.get(task, job.recent_staleness)
+    return compute_recent_staleness(job.spec.optimizer, previous_staleness, entries)
+
+
+def _has_own_steps(state: ClusterState, job: Job, sealed: Round) -> bool:
+    return has_own_head_rules(state) and bool(job.head_staleness or has_member_weights(job, sealed))
+
+
+def record_staleness(state: ClusterState, job: Job, sealed: Round) -> None:
+    """Call when `sealed` is published."""
+    staleness = compute_recent_staleness(job.spec.optimizer, job.recent_staleness, sealed.entries)
+    if _has_own_steps(state, job, sealed):
+        heads = {x: compute_head_staleness(job, x, list_head_entries(sealed, x)) for x in job.tasks}
+        job.head_staleness = {name: x for name, x in heads.items() if x != staleness}
+    job.recent_staleness = staleness
+
+
 def create_head_rules(state: ClusterState, job: Job, sealed: Round) -> dict[str, HeadRules] | None:
     """Return None if the trunk's rules are also those of every head."""
-    tasks = {name: state.tasks[name] for name in job.tasks}
-    patterns = {(task.info.mean_tensors, task.info.variance_tensors) for task in tasks.values()}
-    has_weights = has_member_weights(job, sealed)
-    if len(patterns) == 1 and not has_weights:
+    tasks = [state.tasks[name] for name in job.tasks]
+    has_weights, has_steps = has_member_weights(job, sealed), _has_own_steps(state, job, sealed)
+    if _have_equal_statistics(tasks) and not (has_weights or has_steps):
         return None
-    return {
-        name: HeadRules(
+    head_rules = {}
+    for name, task in zip(job.tasks, tasks, strict=True):
+        rules = head_rules[name] = HeadRules(
             compute_head_total_weight(sealed, name) if has_weights else sealed.total_weight,
             list_buffer_tensors(job.spec, [task]),
             task.info.variance_tensors,
         )
-        for name, task in tasks.items()
-    }
+        if has_steps:
+            entries = list_head_entries(sealed, name)
+            staleness = compute_head_staleness(job, name, entries)
+            optimizer = set_default_learning_rate(job.spec.optimizer, staleness)
+            rules.learning_rate = optimizer.learning_rate
+            rules.work_scale = compute_work_scale(entries)
+            rules.mean_staleness = compute_mean_staleness(entries)
+    return head_rules
 
 
 def record_empty_members(job: Job, box_name: str, update: Update) -> None:

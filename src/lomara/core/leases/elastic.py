@@ -5,8 +5,9 @@ A change needs no confirmation, because an update counts with the work that its 
 
 from lomara.core.commands import ChangeWork
 from lomara.core.context import Context
+from lomara.core.jobs.members import find_head_patterns
 from lomara.core.state import Box, ClusterState, Job, Lease
-from lomara.protocol.box import ELASTIC_FEATURE, Capacity, SetWork
+from lomara.protocol.box import ELASTIC_FEATURE, HEAD_STATISTICS_FEATURE, Capacity, SetWork
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.link import SendWork
 from lomara.protocol.work import WorkBounds
@@ -23,8 +24,14 @@ def get_job_bounds(state: ClusterState, job: Job) -> WorkBounds | None:
     return WorkBounds(spec.min_work_fraction, spec.max_work_fraction)
 
 
-def select_lease_bounds(job_bounds: WorkBounds | None, capacity: Capacity) -> WorkBounds | None:
-    return job_bounds if job_bounds and ELASTIC_FEATURE in capacity.features else None
+def select_lease_bounds(state: ClusterState, job: Job, capacity: Capacity) -> WorkBounds | None:
+    if ELASTIC_FEATURE not in capacity.features or (bounds := get_job_bounds(state, job)) is None:
+        return None
+    if HEAD_STATISTICS_FEATURE in capacity.features:
+        return bounds
+    # The box would leave one member's parameters undivided, as if they were another's statistics.
+    tasks = [state.tasks[name] for name in job.tasks]
+    return None if find_head_patterns(state, job.spec, tasks) else bounds
 
 
 def change_work(context: Context, command: ChangeWork) -> None:

@@ -13,7 +13,7 @@ from lomara.core.evaluations.state import VersionKey
 from lomara.core.jobs.demand import get_latest_version
 from lomara.core.jobs.patches import record_patch_count
 from lomara.core.jobs.quantization import choose_lease_quantization, count_upload_bytes
-from lomara.core.leases.elastic import get_job_bounds, select_lease_bounds
+from lomara.core.leases.elastic import select_lease_bounds
 from lomara.core.leases.resources import get_grant_resources, has_free_resources
 from lomara.core.leases.states import DECIDED_STATES, QUEUED_STATES, RUNNING_STATES, SLICE_STATES
 from lomara.core.observer import StopReason
@@ -145,7 +145,7 @@ def create_lease(state: ClusterState, box: Box, job: Job, grant: GrantLease) -> 
     box.next_sequence += 1
     box.leases[lease.id] = lease
     if lease.train:
-        lease.work_bounds = select_lease_bounds(get_job_bounds(state, job), box.capacity)
+        lease.work_bounds = select_lease_bounds(state, job, box.capacity)
         record_training_grant(job, lease, grant.eligible_box_count)
     retain_blob(state, lease.model_id)
     state.workers[lease.upload_worker].reserved_bytes += lease.upload_bytes

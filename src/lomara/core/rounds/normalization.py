@@ -7,7 +7,10 @@ round's mean work, so that more training takes a longer step and favours no box.
 import math
 from collections.abc import Sequence
 
+from msgspec.structs import replace
+
 from lomara.core.state import Job, Lease, ManifestEntry
+from lomara.protocol.link import MemberWeight
 
 
 def get_max_reported_fraction(job: Job, leases: Sequence[Lease]) -> float | None:
@@ -18,6 +21,17 @@ def get_max_reported_fraction(job: Job, leases: Sequence[Lease]) -> float | None
     if job.spec.privacy:  # The factor would be published without noise.
         return None
     return max((x.work_bounds.max_fraction for x in leases if x.work_bounds), default=None)
+
+
+def limit_member_work(
+    members: dict[str, MemberWeight], max_fraction: float | None
+) -> dict[str, MemberWeight]:
+    """Apply get_max_reported_fraction's result to the heads that have a work_fraction."""
+    return members | {
+        task: replace(x, work_fraction=max_fraction and min(x.work_fraction, max_fraction))
+        for task, x in members.items()
+        if x.work_fraction is not None
+    }
 
 
 def compute_work_scale(entries: Sequence[ManifestEntry]) -> float:

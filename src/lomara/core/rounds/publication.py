@@ -7,9 +7,9 @@ from lomara.core.context import Context
 from lomara.core.jobs.demand import finish_if_complete, refresh_demand
 from lomara.core.jobs.families import record_affinity
 from lomara.core.jobs.keyframes import release_keyframe
+from lomara.core.jobs.members import record_staleness
 from lomara.core.jobs.patches import append_patch
 from lomara.core.jobs.quantization import record_round_weights
-from lomara.core.rounds.learning_rates import compute_recent_staleness
 from lomara.core.rounds.sealing import advance_round
 from lomara.core.state import ClusterState, Job, Round, RoundSummary, Task, Version
 from lomara.core.tasks.changes import apply_due_changes
@@ -80,9 +80,7 @@ def publish_round(context: Context, report: RoundAggregated) -> None:
     optimizer_state = report.optimizer_state
     job.optimizer_state_id = add_blob(state, optimizer_state) if optimizer_state else None
     job.optimizer_members = job.members
-    job.recent_staleness = compute_recent_staleness(
-        job.spec.optimizer, job.recent_staleness, sealed.entries
-    )
+    record_staleness(state, job, sealed)
     record_round_weights(job, sealed)
     _keep_optimizer_state(state, job)
     job.stored_base_versions = report.stored_base_versions or ()
@@ -106,7 +104,7 @@ def _keep_optimizer_state(state: ClusterState, job: Job) -> None:
     if len(job.tasks) == 1 and MOMENT_NAMES[job.spec.optimizer.name]:
         version = state.tasks[job.tasks[0]].versions[-1]
         version.optimizer_state_id = job.optimizer_state_id
-        version.recent_staleness = job.recent_staleness
+        version.recent_staleness = max([job.recent_staleness, *job.head_staleness.values()])
         retain_blob(state, job.optimizer_state_id)
 
 

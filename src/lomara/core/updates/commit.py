@@ -13,7 +13,7 @@ from lomara.core.leases.lifecycle import (
     get_lease_jobs,
     revoke_lease,
 )
-from lomara.core.rounds.normalization import get_max_reported_fraction
+from lomara.core.rounds.normalization import get_max_reported_fraction, limit_member_work
 from lomara.core.rounds.sealing import advance_round
 from lomara.core.rounds.staleness import compute_discount
 from lomara.core.state import ClusterState, Job, Lease, ManifestEntry, Round, Sum
@@ -176,7 +176,8 @@ def append_sum(state: ClusterState, job: Job, report: SumStored, leases: list[Le
             entry.work_fraction = min(update.work_fraction, max_fraction)
         entry.bundle = get_lease_record(state, lease, first_task).spec.bundle
         if update.members:
-            entry.members, entry.undiscounted_weight = update.members, update.weight
+            entry.members = limit_member_work(update.members, max_fraction)
+            entry.undiscounted_weight = update.weight
         current.entries.append(entry)
 
 

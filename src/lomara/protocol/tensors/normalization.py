@@ -10,7 +10,7 @@ from itertools import pairwise
 from typing import NamedTuple
 
 from lomara.protocol.errors import LomaraError
-from lomara.protocol.tasks import Member, TaskSpec
+from lomara.protocol.tasks import HeadPatterns, Member, TaskSpec
 from lomara.protocol.tensors.dtypes import is_integer
 from lomara.protocol.tensors.layout import Buffer, TensorEntry, parse_layout, view_tensor
 from lomara.protocol.tensors.members import matches_any, parse_job_name
@@ -75,10 +75,18 @@ def is_statistic(name: str, buffer_tensors: tuple[str, ...]) -> bool:
 
 
 def list_statistic_names(
-    names: Iterable[str], members: Sequence[Member], buffer_tensors: tuple[str, ...]
+    names: Iterable[str],
+    members: Sequence[Member],
+    buffer_tensors: tuple[str, ...],
+    head_buffer_tensors: HeadPatterns | None = None,
 ) -> set[str]:
     """Return the statistics among the tensors of the job of `members`."""
-    return {x for x in names if is_statistic(parse_job_name(x, members)[1], buffer_tensors)}
+    statistic_names, head_patterns = set(), head_buffer_tensors or {}
+    for name in names:
+        member, own_name = parse_job_name(name, members)
+        if is_statistic(own_name, head_patterns.get(member.task if member else "", buffer_tensors)):
+            statistic_names.add(name)
+    return statistic_names
 
 
 def needs_known_statistics(spec: TaskSpec) -> bool:
