@@ -1,6 +1,7 @@
 """Encoding on the box, and validation and accumulation on the aggregator."""
 
 import itertools
+from contextlib import nullcontext
 
 import numpy as np
 import pytest
@@ -203,6 +204,24 @@ def test_integer_delta_is_bounded(delta):
     update = encode_update(MODEL, {**ZEROS, "count": np.array(delta)}, "native").data
     with pytest.raises(LomaraError, match=f"integer tensor 'count' by {abs(delta)}"):
         validate_update(update, LAYOUT, "native")
+
+
+@pytest.mark.parametrize("dtype", ["i2", "i4", "u8"])
+@pytest.mark.parametrize(("change", "is_accepted"), [(1000, True), (1001, False)])
+def test_integer_delta_is_bounded_by_its_ticket(dtype, change, is_accepted):
+    model = serialize_tensors({"table": np.zeros(3, dtype)})
+    layout, update = (
+        parse_layout(model),
+        encode_update(model, {"table": np.full(3, change, dtype)}).data,
+    )
+    scanner = UpdateScanner(layout, "native")
+    scanner.consume(memoryview(update))
+
+    norm = scanner.compute_accepted_norm(compute_digest(update), 1.0, 1000)
+
+    assert (norm is not None) == is_accepted
+    with nullcontext() if is_accepted else pytest.raises(LomaraError, match="raise max_norm_ratio"):
+        validate_update(update, layout, "native", max_integer_change=1000)
 
 
 MIXED = {

@@ -3,11 +3,12 @@
 import random
 
 import pytest
+from msgspec.structs import replace
 from support.limits import INITIAL_LIMIT, SAMPLE_COUNT, LimitScenario
 
 from lomara.core import commands
 from lomara.core.jobs.composition import split_job
-from lomara.core.updates.limits import MAX_REJECTION_COUNT
+from lomara.core.updates.limits import MAX_REJECTION_COUNT, create_limits
 from lomara.core.updates.norm_sample import MAX_FAILURE_COUNT, MAX_SAMPLE_SIZE
 from lomara.leadership.formats import decode_snapshot, encode_snapshot
 from lomara.protocol.api import DominantBox
@@ -279,3 +280,58 @@ def test_box_with_most_of_the_weight_is_recorded(sample_counts, expected):
     scenario.run_round([(count, 1) for count in sample_counts])
 
     assert scenario.state.tasks["task"].dominant_box == expected
+
+
+def get_limits(scenario):
+    return create_limits(scenario.state, scenario.job, [scenario.job.spec])
+
+
+@pytest.mark.parametrize("honest_norm", [0.08, 1e-6])
+def test_one_box_cannot_raise_its_limit_by_growing_the_model(honest_norm):
+    scenario = LimitScenario(5, model_norm=10.0)
+    scenario.run_round([honest_norm] * 5)
+    initial_limit = get_limits(scenario).compute_norm_limit(SAMPLE_COUNT)
+
+    for _ in range(100):
+        limit = get_limits(scenario).compute_norm_limit(SAMPLE_COUNT)
+        scenario.model_norm += limit / 5
+        assert scenario.run_round([honest_norm] * 4 + [limit]) == []
+
+    assert limit == pytest.approx(initial_limit, rel=1e-3)
+
+
+def test_limit_follows_a_model_that_the_majority_has_grown():
+    scenario = LimitScenario(3)
+    for _ in range(10):
+        scenario.model_norm += 9
+        scenario.run_round([9] * 3)
+
+    assert [scenario.run_round([1e-6, 1e-6, x]) for x in (1e-6, 44, 46)] == [[], [], [2]]
+
+
+def test_fork_has_the_limit_of_its_own_version():
+    scenario = LimitScenario(3, retain_versions=20)
+    for _ in range(10):
+        scenario.model_norm += 40
+        scenario.run_round([40] * 3)
+    spec = replace(scenario.job.spec, name="fork")
+
+    scenario.apply(commands.ForkTask("task", 8, spec, "id"))
+
+    assert create_limits(scenario.state, scenario.state.jobs["fork"], [spec]).min_limit == 160
+
+
+@pytest.mark.parametrize(
+    ("keys", "sample_count", "expected"),
+    [
+        ({}, 1, 5 * 10**7),
+        ({"max_update_norm": 1.0}, 1000, 5 * 10**8),
+        ({"max_norm_ratio": 2.0}, 1000, 5 * 10**8),
+        ({"max_norm_ratio": 4000.0}, 1, 5 * 10**8),
+        ({}, 10**6, 2**32),
+    ],
+)
+def test_ticket_limits_an_integers_change_by_the_sample_count(keys, sample_count, expected):
+    limits = LimitScenario(1, **keys).grant_lease(0).terms.limits
+
+    assert limits.compute_integer_limit(sample_count) == expected

@@ -68,3 +68,22 @@ async def test_rejected_norm_leaves_the_site_only_without_min_sum_size(
     assert (b"norm 765432" in msgspec.json.encode(detail)) == (expected_norm is not None)
     assert faulty.name not in set().union(*gateway.list_sent_sums())
     assert client.pull_model(name).to_numpy()["weight"] == 2
+
+
+@pytest.mark.parametrize("min_sum_size", [1, 3])
+async def test_gross_change_of_an_integer_table_is_rejected(
+    client, start_gateway, create_box, min_sum_size
+):
+    name = f"table-{min_sum_size}"
+    start_gateway(name, min_sum_size=min_sum_size, hold_seconds=0)
+    faulty, *others = await connect_boxes(create_box, name, 4)
+    submit_task(client, name, MODEL, min_updates=3, target_updates=3)
+
+    await faulty.start_lease()
+    rejection = await (await faulty.upload(1, count_step=10**9)).wait_for_answer()
+    await asyncio.gather(*map(train_until_acknowledged, others, (1, 2, 3)))
+
+    await asyncio.to_thread(wait_until, lambda: client.get_version(name).number == 1)
+    assert "integer tensor 'count' by 1000000000" in rejection.message
+    assert b"1000000000" not in msgspec.json.encode(client.get_task(name)) or min_sum_size == 1
+    assert client.pull_model(name).to_numpy()["count"] == 6

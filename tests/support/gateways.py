@@ -158,10 +158,15 @@ class ScriptedBox:
         )
 
     async def upload(
-        self, step: float, sample_count: int = 10, loss: float = 1.0, address: str | None = None
+        self,
+        step: float,
+        sample_count: int = 10,
+        loss: float = 1.0,
+        address: str | None = None,
+        count_step: int = 1,
     ) -> CompletedUpload:
         base = view_tensors(self.model)
-        trained = {"weight": base["weight"] + np.float32(step), "count": base["count"] + 1}
+        trained = {"weight": base["weight"] + np.float32(step), "count": base["count"] + count_step}
         body = encode_update(self.model, trained).data
         return await self.upload_body(body, sample_count, loss, address)
 

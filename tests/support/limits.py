@@ -39,7 +39,7 @@ class LimitScenario:
         self.state, self.observer = ClusterState(copy_count=1), RetryObserver()
         self.context = Context(self.state, self.observer)
         self._writer = GrantWriter(self.state)
-        self._model_norm, self._min_sum_size = model_norm, min_sum_size
+        self.model_norm, self._min_sum_size = model_norm, min_sum_size
         self._counter = itertools.count(1)
         self._tickets = {}  # The lease ID and the limits, by box.
         self._held_updates = defaultdict(list)  # By site.
@@ -67,7 +67,7 @@ class LimitScenario:
     def submit_task(self, name, **keys):
         defaults = {"tenant": "tenant", "dataset": "data", "trainer": "trainer", "min_updates": 1}
         spec = TaskSpec(name=name, train_seconds=10, round_seconds=60, **defaults | keys)
-        info = ModelInfo(100, PARAMETER_COUNT, self._model_norm, 80, "trunk")
+        info = ModelInfo(100, PARAMETER_COUNT, self.model_norm, 80, "trunk")
         self.apply(commands.SubmitTask(spec, info, self.create_blob()))
         if self.job.model_id is None:
             self.report(link.JobComposed(self.job.name, self.job.open_round.id, self.create_blob()))
@@ -134,7 +134,7 @@ class LimitScenario:
         model, manifest = self.create_blob(), self.create_blob()
         self.report(
             link.RoundAggregated(
-                job.name, sealed.id, model, self._model_norm, members, manifest, None
+                job.name, sealed.id, model, self.model_norm, members, manifest, None
             )
         )
         return sealed.entries

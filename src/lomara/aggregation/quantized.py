@@ -10,9 +10,9 @@ from scipy.linalg.blas import saxpy
 
 from lomara.aggregation.blocks import get_sum_layout
 from lomara.protocol.errors import LomaraError
+from lomara.protocol.limits import MAX_INTEGER_DELTA, check_integer_change
 from lomara.protocol.quantization import Quantization
 from lomara.protocol.tensors import Array, Buffer, Layout
-from lomara.protocol.tensors.dtypes import MAX_INTEGER_DELTA
 from lomara.protocol.tensors.levels import CHUNK_SIZE
 from lomara.protocol.tensors.quantized import (
     Chunk,
@@ -30,6 +30,7 @@ class StreamCheck(NamedTuple):
     lease: str
     quantization: Quantization
     sample_count: int
+    max_integer_change: int = MAX_INTEGER_DELTA
 
 
 class WeightedStream(NamedTuple):
@@ -52,6 +53,7 @@ def read_checked_chunks(
     model_layout: Layout,
     quantization: Quantization,
     sample_count: int,
+    max_integer_change: int = MAX_INTEGER_DELTA,
     scratch: Array | None = None,
 ) -> Iterator[Chunk]:
     """Yield each chunk of an update once it has passed every check. Raises LomaraError."""
@@ -60,7 +62,7 @@ def read_checked_chunks(
     for chunk in read_chunks(stream, model_layout, quantization.max_bytes, scratch=scratch):
         square_sum += chunk.sum_squares()
         if chunk.segment.is_integer:
-            _check_integer_chunk(chunk)
+            _check_integer_chunk(chunk, max_integer_change)
         elif not math.isfinite(square_sum):
             name = _find_largest_value(chunk, model_layout)
             raise LomaraError("invalid", f"tensor {name!r} of the update has NaN or infinity")
@@ -73,16 +75,11 @@ def read_checked_chunks(
         yield chunk
 
 
-def _check_integer_chunk(chunk: Chunk) -> None:
+def _check_integer_chunk(chunk: Chunk, limit: int) -> None:
     values, name = chunk.exact, chunk.segment.names[0]
     if values is None or values.dtype.kind != "i":
         raise LomaraError("invalid", f"the delta of integer tensor {name!r} is not an integer")
-    if (magnitude := max(int(values.max()), -int(values.min()))) > MAX_INTEGER_DELTA:
-        raise LomaraError(
-            "invalid",
-            f"the update changes integer tensor {name!r} by {magnitude}; "
-            f"the limit is {MAX_INTEGER_DELTA}",
-        )
+    check_integer_change(name, max(int(values.max()), -int(values.min())), limit)
 
 
 def _find_largest_value(chunk: Chunk, model_layout: Layout) -> str:
@@ -102,10 +99,10 @@ def check_streams(model_layout: Layout, streams: Iterable[WeightedStream]) -> No
     scratch = np.empty(CHUNK_SIZE, np.float32)
     for stream in streams:
         assert stream.check is not None
-        lease_id, quantization, sample_count = stream.check
+        lease_id, quantization, sample_count, max_integer_change = stream.check
         try:
             for _ in read_checked_chunks(
-                stream.data, model_layout, quantization, sample_count, scratch
+                stream.data, model_layout, quantization, sample_count, max_integer_change, scratch
             ):
                 pass
         except LomaraError as error:
@@ -130,7 +127,12 @@ def add_streams(
             chunks = read_chunks(stream.data, model_layout, scratch=scratch)
         else:
             chunks = read_checked_chunks(
-                stream.data, model_layout, check.quantization, check.sample_count, scratch
+                stream.data,
+                model_layout,
+                check.quantization,
+                check.sample_count,
+                check.max_integer_change,
+                scratch,
             )
         try:
             for chunk in chunks:

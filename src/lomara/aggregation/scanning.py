@@ -6,10 +6,9 @@ import numpy as np
 
 from lomara.aggregation.blocks import Block, decode_block, get_scratch, plan_blocks
 from lomara.aggregation.validation import get_max_magnitude
-from lomara.protocol.limits import MAX_UPDATE_NORM
+from lomara.protocol.limits import MAX_INTEGER_DELTA, MAX_UPDATE_NORM
 from lomara.protocol.tasks import Encoding
 from lomara.protocol.tensors import Layout, create_hasher, get_update_layout
-from lomara.protocol.tensors.dtypes import MAX_INTEGER_DELTA
 from lomara.protocol.tensors.norms import sum_block_squares
 
 # In the canonical layout, no element spans a multiple of this offset.
@@ -31,6 +30,7 @@ class UpdateScanner:
         self._block_index = 0  # Of the first block that is not scanned to its end.
         self._unscanned = b""  # Fewer than _ALIGNMENT bytes.
         self._square_sum = 0.0
+        self._integer_change = 0  # The largest magnitude so far.
 
     def consume(self, part: memoryview) -> None:
         """Take the next bytes of the update."""
@@ -48,7 +48,9 @@ class UpdateScanner:
         self._scan(part[:aligned_size])
         self._unscanned = bytes(part[aligned_size:])
 
-    def compute_accepted_norm(self, expected_digest: str, max_norm: float) -> float | None:
+    def compute_accepted_norm(
+        self, expected_digest: str, max_norm: float, max_integer_change: int = MAX_INTEGER_DELTA
+    ) -> float | None:
         """After the last part, return the update's norm, or None if it is not accepted."""
         if (
             not self._is_acceptable
@@ -58,6 +60,7 @@ class UpdateScanner:
             return None
         self._scan(memoryview(self._unscanned))
         self._unscanned = b""
+        self._is_acceptable &= self._integer_change <= max_integer_change
         norm = math.sqrt(self._square_sum)
         return norm if self._is_acceptable and norm <= min(max_norm, MAX_UPDATE_NORM) else None
 
@@ -84,5 +87,5 @@ class UpdateScanner:
                 block = block._replace(source_offset=0, length=len(values))
                 values = decode_block(part, block, 1.0, get_scratch(block))
             self._square_sum += sum_block_squares(values)
-        elif block.source_dtype == np.int64:
-            self._is_acceptable &= get_max_magnitude(values) <= MAX_INTEGER_DELTA
+        elif block.source_dtype in (np.int32, np.int64):
+            self._integer_change = max(self._integer_change, get_max_magnitude(values))

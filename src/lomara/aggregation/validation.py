@@ -9,7 +9,12 @@ import numpy as np
 from lomara.aggregation.blocks import Block, decode_block, get_scratch, plan_blocks
 from lomara.aggregation.quantized import find_largest_tensor, read_checked_chunks
 from lomara.protocol.errors import LomaraError
-from lomara.protocol.limits import MAX_UPDATE_NORM, describe_excess
+from lomara.protocol.limits import (
+    MAX_INTEGER_DELTA,
+    MAX_UPDATE_NORM,
+    check_integer_change,
+    describe_excess,
+)
 from lomara.protocol.quantization import Quantization
 from lomara.protocol.tasks import Encoding
 from lomara.protocol.tensors import (
@@ -22,7 +27,7 @@ from lomara.protocol.tensors import (
     parse_layout,
     view_tensor,
 )
-from lomara.protocol.tensors.dtypes import MAX_INTEGER_DELTA, is_integer
+from lomara.protocol.tensors.dtypes import is_integer
 from lomara.protocol.tensors.layout import format_names, get_header_size, view_components
 from lomara.protocol.tensors.norms import sum_block_squares, sum_squares
 from lomara.protocol.tensors.quantized import read_declared_norm
@@ -56,6 +61,7 @@ def validate_update(
     encoding: Encoding,
     *,
     max_norm: float = MAX_UPDATE_NORM,
+    max_integer_change: int = MAX_INTEGER_DELTA,
     expected_digest: str | None = None,
 ) -> ValidatedUpdate:
     """Check digest, names, shapes, dtypes, finiteness and norm in one pass over the update.
@@ -76,7 +82,7 @@ def validate_update(
         if not math.isfinite(norm):
             raise LomaraError("invalid", f"tensor {name!r} of the update has NaN or infinity")
         raise NormLimitError(norm, limit, name)
-    _check_integer_deltas(update, layout)
+    _check_integer_deltas(update, layout, max_integer_change)
     return ValidatedUpdate(digest, norm)
 
 
@@ -87,6 +93,7 @@ def validate_quantized_update(
     sample_count: int,
     *,
     max_norm: float = MAX_UPDATE_NORM,
+    max_integer_change: int = MAX_INTEGER_DELTA,
     expected_digest: str | None = None,
     checks_chunks: bool = True,
 ) -> ValidatedUpdate:
@@ -97,7 +104,9 @@ def validate_quantized_update(
     digest = compute_digest(update)
     _check_digest(digest, expected_digest)
     norm = read_declared_norm(update)
-    chunks = read_checked_chunks(update, model_layout, quantization, sample_count)
+    chunks = read_checked_chunks(
+        update, model_layout, quantization, sample_count, max_integer_change
+    )
     if norm > (limit := min(max_norm, MAX_UPDATE_NORM)):
         raise NormLimitError(norm, limit, find_largest_tensor(chunks, model_layout))
     if checks_chunks:
@@ -110,16 +119,10 @@ def get_max_magnitude(integers: Array) -> int:
     return max(int(integers.max()), -int(integers.min()))
 
 
-def _check_integer_deltas(update: Buffer, layout: Layout) -> None:
+def _check_integer_deltas(update: Buffer, layout: Layout, limit: int) -> None:
     for name, entry in layout.tensors.items():
-        if entry.dtype == "I64" and entry.element_count:
-            magnitude = get_max_magnitude(view_components(update, entry))
-            if magnitude > MAX_INTEGER_DELTA:
-                raise LomaraError(
-                    "invalid",
-                    f"the update changes integer tensor {name!r} by {magnitude}; "
-                    f"the limit is {MAX_INTEGER_DELTA}",
-                )
+        if entry.dtype in ("I32", "I64") and entry.element_count:
+            check_integer_change(name, get_max_magnitude(view_components(update, entry)), limit)
 
 
 def _check_digest(digest: str, expected_digest: str | None) -> None:

@@ -72,11 +72,11 @@ def _load_sum(
         ticket.quantization.compute_noise_factor(update.sample_count) if ticket.quantization else 1
         for ticket, update in zip(tickets, updates, strict=True)
     )
-    dense_size = get_sum_layout(layout).size
+    dense_size, limits = get_sum_layout(layout).size, [ticket.limits for ticket in tickets]
     if len(data) == dense_size:
         total = allocate(dense_size)
         total[:] = data
-        validate_sum(total, layout, digest, updates, noise_factor)
+        validate_sum(total, layout, digest, updates, noise_factor, limits)
         return total
     if (actual_digest := compute_digest(data)) != digest:
         message = f"the sum's digest {actual_digest} differs from the declared one"
@@ -87,7 +87,7 @@ def _load_sum(
         raise LomaraError("invalid", "the sum of a private task is rounded; expected it exact")
     bits = quantization.compute_sum_bits(update.sample_count for update in updates)
     total = allocate(dense_size)
-    decode_sum(total, data, layout, updates, noise_factor * compute_noise_factor(bits))
+    decode_sum(total, data, layout, updates, noise_factor * compute_noise_factor(bits), limits)
     return total
 
 

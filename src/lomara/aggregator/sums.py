@@ -74,7 +74,8 @@ def _collect_errors(errors: dict[str, LomaraError]) -> Iterator[None]:
 def create_term(ticket: Ticket, update: Update, data: memoryview) -> Term:
     check = None
     if ticket.quantization:
-        check = StreamCheck(ticket.lease, ticket.quantization, update.sample_count)
+        max_change = ticket.limits.compute_integer_limit(update.sample_count)
+        check = StreamCheck(ticket.lease, ticket.quantization, update.sample_count, max_change)
     return Term(data, update.weight, (), update.head_weights, check)
 
 

@@ -162,7 +162,8 @@ def validate_upload(
         )
     else:
         validate = partial(validate_update, data, layout, ticket.encoding)
-    return validate(max_norm=max_norm, expected_digest=digest).norm
+    max_change = ticket.limits.compute_integer_limit(sample_count)
+    return validate(max_norm=max_norm, max_integer_change=max_change, expected_digest=digest).norm
 
 
 class UploadReceiver:
@@ -436,7 +437,9 @@ class UploadReceiver:
         ticket, slot = upload.ticket, upload.slot
         if upload.scanner is not None:
             max_norm = ticket.limits.compute_norm_limit(request.sample_count)
-            if (norm := upload.scanner.compute_accepted_norm(upload.digest, max_norm)) is not None:
+            max_change = ticket.limits.compute_integer_limit(request.sample_count)
+            norm = upload.scanner.compute_accepted_norm(upload.digest, max_norm, max_change)
+            if norm is not None:
                 return norm
         arguments = (layout, request.sample_count, upload.digest, self._sums.needs_valid_chunks)
         if _is_validated_on_loop(layout, slot):

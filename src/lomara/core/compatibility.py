@@ -33,6 +33,11 @@ def has_own_head_rules(state: ClusterState) -> bool:
     return _has_version_5(state)
 
 
+def bounds_model_norm(state: ClusterState) -> bool:
+    """A job's model_norm follows only a majority's steps, and a fork inherits its version's."""
+    return _has_version_5(state)
+
+
 # Sums of sites with min_sum_size.
 
 

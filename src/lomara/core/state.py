@@ -310,7 +310,7 @@ class Job(Struct):
     download_bytes: int
     upload_bytes: int  # At most, except at a site with min_sum_size.
     model_id: str | None  # None until the merged model is composed.
-    model_norm: float
+    model_norm: float  # As far as a majority of the boxes has grown it: see record_model_norm.
     open_round: Round
     sealed_round: Round | None = None
     demand: JobDemand = "none"
@@ -468,6 +468,7 @@ class Version(Struct):
     # For a fork, if the optimizer has moments and the job is not merged. Deleted with the model.
     optimizer_state_id: str | None = None
     recent_staleness: float = 0.0  # The job's, after this version.
+    model_norm: float | None = None  # Likewise. None: log format 4 or a recovery published it.
 
 
 class VersionArchive(Record):

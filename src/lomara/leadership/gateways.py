@@ -87,7 +87,7 @@ def _filter_report(
             check_leases(message.lease)
             return report
         case link.UpdateRejected():
-            check_leases(report.lease)
+            check_leases(report.lease, *report.comparable_leases)
             excess = report.excess and _clamp_excess(report.excess)
             return replace(report, message=report.message[:MAX_REJECTION_LENGTH], excess=excess)
         case link.ReserveMembers():

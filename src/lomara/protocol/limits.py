@@ -3,6 +3,7 @@
 import math
 from typing import Literal
 
+from lomara.protocol.errors import LomaraError
 from lomara.protocol.values import Record
 
 # With weights of at most 1e15, a float32 sum of 1e8 updates of this norm is still finite.
@@ -10,6 +11,11 @@ MAX_UPDATE_NORM = 1e15
 DEFAULT_MAX_NORM_RATIO = 400.0
 # A box with more samples takes more local steps. A false count gains no more than this factor.
 MAX_SAMPLE_ALLOWANCE = 50.0
+# Integer deltas are bounded apart from the norm: counters would dominate its median. This admits
+# any change of a 32-bit tensor, and keeps one update from saturating a 64-bit counter.
+MAX_INTEGER_DELTA = 2**32
+# A trainer may report a sample count of 1, and still count its steps or tokens.
+_MIN_INTEGER_SAMPLE_COUNT = 100
 
 LimitKey = Literal["max_update_norm", "max_norm_ratio"]
 
@@ -30,6 +36,12 @@ class UpdateLimits(Record):
     min_limit: float = 0.0  # The floor under relative_limit, from the model's norm.
     median_sample_count: int = 0  # 0: unknown, so no box has an allowance.
     max_norm_ratio: float = DEFAULT_MAX_NORM_RATIO
+    integer_change_per_sample: float = math.inf
+
+    def compute_integer_limit(self, sample_count: int) -> int:
+        """Return the largest change of an integer in an update of sample_count samples."""
+        limit = self.integer_change_per_sample * max(sample_count, _MIN_INTEGER_SAMPLE_COUNT)
+        return int(min(limit, MAX_INTEGER_DELTA))
 
     def compute_norm_limit(self, sample_count: int) -> float:
         """Return the largest norm with which an update of sample_count samples is accepted."""
@@ -44,6 +56,16 @@ class UpdateLimits(Record):
 
 def compute_sample_allowance(sample_count: int, reference_count: int) -> float:
     return min(max(sample_count / reference_count, 1.0), MAX_SAMPLE_ALLOWANCE)
+
+
+def check_integer_change(name: str, magnitude: int, limit: int) -> None:
+    if magnitude > limit:
+        advice = "; if the update is correct, raise max_norm_ratio"
+        raise LomaraError(
+            "invalid",
+            f"the update changes integer tensor {name!r} by {magnitude}; the limit is {limit}"
+            + (advice if magnitude <= MAX_INTEGER_DELTA else ""),
+        )
 
 
 def describe_excess(norm: float | None, limit: float, key: LimitKey) -> str:

@@ -12,9 +12,10 @@ from lomara.aggregation import Term, accumulate_terms, aggregate_round, get_sum_
 from lomara.aggregation.validation import validate_quantized_update, validate_update
 from lomara.aggregator.noise import add_gaussian_noise
 from lomara.coordinator.api.accountant import plan_budget
+from lomara.core.updates.limits import compute_integer_change
 from lomara.protocol.box import GrantedFrozen
 from lomara.protocol.errors import LomaraError
-from lomara.protocol.limits import MAX_UPDATE_NORM
+from lomara.protocol.limits import MAX_UPDATE_NORM, UpdateLimits
 from lomara.protocol.patches import INITIAL_PATCH_COUNT, choose_patch_bits, has_patches
 from lomara.protocol.quantization import Quantization, choose_rate, create_quantization
 from lomara.protocol.tasks import Encoding, Member, TaskSpec
@@ -95,12 +96,15 @@ class TrialModel:
         if update.sample_count == 0:
             raise LomaraError("invalid", "`train` returned sample_count=0")
         max_norm = spec.max_update_norm or MAX_UPDATE_NORM
+        limits = UpdateLimits(integer_change_per_sample=compute_integer_change([spec]))
+        max_change = limits.compute_integer_limit(update.sample_count)
         if self.quantization:
-            validate_quantized_update(
-                content, layout, self.quantization, update.sample_count, max_norm=max_norm
+            validate = partial(
+                validate_quantized_update, content, layout, self.quantization, update.sample_count
             )
         else:
-            validate_update(content, layout, spec.encoding, max_norm=max_norm)
+            validate = partial(validate_update, content, layout, spec.encoding)
+        validate(max_norm=max_norm, max_integer_change=max_change)
         return Term(content, min(update.sample_count, spec.max_sample_count or update.sample_count))
 
     def publish_version(self, terms: Sequence[Term], *, is_final: bool) -> None:

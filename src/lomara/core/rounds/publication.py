@@ -15,7 +15,7 @@ from lomara.core.state import ClusterState, Job, Round, RoundSummary, Task, Vers
 from lomara.core.tasks.changes import apply_due_changes
 from lomara.core.tasks.early_stopping import stop_if_not_improving
 from lomara.core.tasks.retention import apply_retention
-from lomara.core.updates.limits import find_dominant_box, forget_old_norms
+from lomara.core.updates.limits import find_dominant_box, forget_old_norms, record_model_norm
 from lomara.protocol.link import RoundAggregated
 from lomara.protocol.tasks import MOMENT_NAMES
 from lomara.protocol.values import Blob, FileInfo
@@ -76,7 +76,8 @@ def publish_round(context: Context, report: RoundAggregated) -> None:
     append_patch(context, job, report)
     release_keyframe(context, job)
     replaced_ids = [job.model_id, job.optimizer_state_id]
-    job.model_id, job.model_norm = add_blob(state, report.model), report.model_norm
+    job.model_id = add_blob(state, report.model)
+    record_model_norm(state, job, report.model_norm)
     optimizer_state = report.optimizer_state
     job.optimizer_state_id = add_blob(state, optimizer_state) if optimizer_state else None
     job.optimizer_members = job.members

@@ -23,6 +23,7 @@ from lomara.core.tasks.local_tensors import list_state_sources
 from lomara.core.tasks.retention import get_retained_version
 from lomara.core.tasks.sites import apply_site_selection
 from lomara.core.tasks.storage_quotas import check_submission_storage
+from lomara.core.updates.limits import find_version_norm
 from lomara.protocol.api import Parent
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.merge_patches import Patch, apply_change, apply_patch, is_same_spec
@@ -72,6 +73,7 @@ def fork_task(context: Context, command: ForkTask) -> None:
     check_bundle(state, spec)
     state_id = _find_optimizer_state(state, parent, source, command)
     info = replace(parent.info, content_digest="", earlier_digests=(), warnings=())
+    info.norm = find_version_norm(state, parent, source)
     info.state_sources = list_state_sources(state, spec)
     check_submission_storage(state, spec, info, parent.stored_size)
     if budget := parent.info.privacy:

@@ -4,9 +4,10 @@ import math
 from collections import defaultdict
 from collections.abc import Sequence
 
+from lomara.core.compatibility import bounds_model_norm
 from lomara.core.context import Context
 from lomara.core.jobs.demand import get_latest_version
-from lomara.core.state import ClusterState, Job, Lease, NormRejection, Round
+from lomara.core.state import ClusterState, Job, Lease, NormRejection, Round, Task, Version
 from lomara.core.updates.norm_sample import MAX_SAMPLE_SIZE, MIN_SAMPLE_SIZE, BoxNorm, NormSample
 from lomara.protocol.api import DominantBox
 from lomara.protocol.eligibility import is_job_offered
@@ -25,6 +26,8 @@ from lomara.protocol.values import parse_lease_id
 INITIAL_CHANGE_PER_PARAMETER = 10.0
 # A step of this fraction of the model's norm is accepted even if the other boxes have converged.
 MODEL_NORM_FRACTION = 0.5
+# At the default max_norm_ratio. It admits a count of every pixel in images of 512 by 512.
+INTEGER_CHANGE_PER_SAMPLE = 500_000.0
 MAX_REJECTION_COUNT = 64  # Of boxes, in each job.
 # UpdateRejected.comparable_leases count as this multiple of the median, since they have no norm.
 COMPARABLE_NORM_FACTOR = 10.0
@@ -36,21 +39,48 @@ def _compute_initial_norm(job: Job) -> float:
     return initial_limit / min(job.spec.max_norm_ratio, DEFAULT_MAX_NORM_RATIO)
 
 
+def compute_integer_change(specs: Sequence[TaskSpec]) -> float:
+    """Return the integer_change_per_sample of a lease whose tasks have `specs`."""
+    ratio = min(spec.max_norm_ratio for spec in specs)
+    return INTEGER_CHANGE_PER_SAMPLE * max(ratio / DEFAULT_MAX_NORM_RATIO, 1.0)
+
+
 def create_limits(state: ClusterState, job: Job, specs: Sequence[TaskSpec]) -> UpdateLimits:
     """Return the limits of a lease whose tasks have `specs`. An update must satisfy every task."""
     if privacy := specs[0].privacy:
         return UpdateLimits(privacy.clip_norm)  # The sensitivity to which the noise is calibrated.
     max_update_norm = min([spec.max_update_norm or MAX_UPDATE_NORM for spec in specs])
     ratios = [spec.max_norm_ratio for spec in specs if spec.max_update_norm is None]
+    integer_change = compute_integer_change(specs)
     if not ratios:
-        return UpdateLimits(max_update_norm)
+        return UpdateLimits(max_update_norm, integer_change_per_sample=integer_change)
     return UpdateLimits(
         max_update_norm=max_update_norm,
         relative_limit=min(ratios) * (job.norms.median_norm or _compute_initial_norm(job)),
         min_limit=MODEL_NORM_FRACTION * job.model_norm,
         median_sample_count=job.norms.median_sample_count,
         max_norm_ratio=min(ratios),
+        integer_change_per_sample=integer_change,
     )
+
+
+def record_model_norm(state: ClusterState, job: Job, model_norm: float) -> None:
+    """Call once the job's members have their new versions, whose merged model has model_norm.
+
+    One box can grow the model, so the floor under its limit grows by the median norm at most.
+    """
+    if bounds_model_norm(state):
+        model_norm = min(model_norm, job.model_norm + (job.norms.median_norm or 0.0))
+        for name in job.tasks:
+            state.tasks[name].versions[-1].model_norm = model_norm
+    job.model_norm = model_norm
+
+
+def find_version_norm(state: ClusterState, task: Task, version: Version) -> float:
+    """Return the model_norm with which a fork of `version` starts."""
+    if version.number == 0 or not bounds_model_norm(state):
+        return task.info.norm
+    return state.jobs[task.job].model_norm if version.model_norm is None else version.model_norm
 
 
 def record_training_grant(job: Job, lease: Lease, eligible_box_count: int) -> None:

@@ -75,9 +75,6 @@ _INTEGER_DELTA_DTYPES = {
     "U64": "I64",
     "I64": "I64",
 }
-# Integer deltas are bounded apart from the norm: counters would dominate its median. This admits
-# any change of a 32-bit tensor, and keeps one update from saturating a 64-bit counter.
-MAX_INTEGER_DELTA = 2**32
 # The product of a quantization scale and a weight is capped to stay finite in float32. The limit on
 # the norm lets only zeros have such a scale, and infinity would turn them into NaN.
 MAX_WEIGHTED_SCALE = 1e38
