@@ -7,8 +7,10 @@ from types import SimpleNamespace
 import pytest
 
 from lomara.consensus.log import LeadershipLost
+from lomara.coordinator.replication import admission
 from lomara.coordinator.replication import term as term_module
-from lomara.coordinator.replication.term import BATCH_CPU_SECONDS, Term
+from lomara.coordinator.replication.admission import Flow, Priority
+from lomara.coordinator.replication.term import BATCH_BYTES, BATCH_CPU_SECONDS, Term
 from lomara.core.state import ClusterState
 from lomara.leadership.controller import Controller
 from lomara.protocol.errors import LomaraError
@@ -34,6 +36,7 @@ class SaturatedLeader:
         self.served = []
         self.batch_sizes = []
         self.is_deposed = False
+        self.costs = {}  # By item of `served`, in frames. The default is 1.
         clock = SimpleNamespace(**vars(time) | {"thread_time": self._get_cpu_seconds})
         monkeypatch.setattr(term_module, "time", clock)
         cluster = SimpleNamespace(
@@ -46,7 +49,8 @@ class SaturatedLeader:
         self.term = Term(config, self, controller, snapshots, time.monotonic())
 
     def _get_cpu_seconds(self):
-        return len(self.served) * BATCH_CPU_SECONDS / (FRAMES_PER_BATCH - 0.5)
+        cost = sum(self.costs.get(item, 1) for item in self.served)
+        return cost * BATCH_CPU_SECONDS / (FRAMES_PER_BATCH - 0.5)
 
     async def append(self, epoch, index, batch):
         self.batch_sizes.append(len(self.served) - sum(self.batch_sizes))
@@ -54,21 +58,35 @@ class SaturatedLeader:
         if self.is_deposed:
             raise LeadershipLost
 
-    async def serve(self, name, frame_count):
+    async def serve(self, name, frame_count, priority=Priority.REPORTS, byte_count=0):
         for _ in range(frame_count):
-            await self.term.wait_for_capacity()
+            await self.term.wait_for_capacity(Flow(priority, name), byte_count)
             self.term.submit(lambda _: self.served.append(name))
+
+    def start_readers(self, tenant, count):
+        return [
+            asyncio.create_task(self.serve(tenant, 10**6, Priority.READS)) for _ in range(count)
+        ]
+
+    async def run_until_done(self, work, background=()):
+        runner = asyncio.create_task(self.term.run(1, 0))
+        try:
+            return await work
+        finally:
+            for task in (runner, *background):
+                task.cancel()
 
     def start_links(self):
         return [asyncio.create_task(self.serve(x, FRAMES_PER_LINK)) for x in range(LINK_COUNT)]
 
 
-async def test_request_waits_for_one_frame_of_each_link(monkeypatch):
+@pytest.mark.parametrize("priority", Priority)
+async def test_request_waits_for_one_frame_of_each_link(monkeypatch, priority):
     leader = SaturatedLeader(monkeypatch)
     runner, links = asyncio.create_task(leader.term.run(1, 0)), leader.start_links()
     await asyncio.sleep(0)
     start_index = len(leader.served)
-    await leader.serve("request", 1)
+    await leader.serve("request", 1, priority)
     assert leader.served.index("request") - start_index <= LINK_COUNT
     await asyncio.gather(*links)
     runner.cancel()
@@ -94,3 +112,70 @@ async def test_end_of_term_releases_waiting_links(monkeypatch):
     assert [(type(error), error.code) for error in errors] == [(LomaraError, "no_quorum")] * len(
         links
     )
+
+
+@pytest.fixture
+def unlimited_read_wait(monkeypatch):
+    monkeypatch.setattr(admission, "MAX_READ_WAIT_SECONDS", 1e9)
+
+
+async def test_readers_leave_a_link_most_of_the_time(monkeypatch, unlimited_read_wait):
+    leader = SaturatedLeader(monkeypatch)
+    await leader.run_until_done(leader.serve("link", 160), leader.start_readers("lab", 64))
+    assert 10 <= leader.served.count("lab") <= 30
+
+
+async def test_tenants_get_equal_time_whatever_their_concurrency(monkeypatch, unlimited_read_wait):
+    leader = SaturatedLeader(monkeypatch)
+    leader.costs["other"] = 0.1
+    work = leader.serve("other", 200, Priority.READS)
+    await leader.run_until_done(work, leader.start_readers("lab", 64))
+    assert 15 <= leader.served.count("lab") <= 30
+
+
+async def test_command_does_not_wait_for_its_tenants_reads(monkeypatch, unlimited_read_wait):
+    leader = SaturatedLeader(monkeypatch)
+    readers = leader.start_readers("lab", 64)
+    await asyncio.sleep(0)
+    start_count = len(leader.served)
+    await leader.run_until_done(leader.serve("lab", 1, Priority.COMMANDS), readers)
+    assert len(leader.served) - start_count <= 2
+
+
+async def test_link_with_cheap_frames_is_not_limited_to_one_in_each_turn(monkeypatch):
+    """A cell's leader sends a frame for each of its batches, so their queue would grow."""
+    leader = SaturatedLeader(monkeypatch)
+    leader.costs["cell"] = 0.01
+    await leader.run_until_done(leader.serve("cell", 100), leader.start_links())
+    assert len(leader.served) - 100 <= 2 * LINK_COUNT + FRAMES_PER_BATCH
+
+
+async def test_batch_admits_a_bounded_number_of_bytes(monkeypatch):
+    leader = SaturatedLeader(monkeypatch)
+    leader.costs = dict.fromkeys(range(LINK_COUNT), 0)
+    links = [leader.serve(x, 10, byte_count=BATCH_BYTES // 8) for x in range(LINK_COUNT)]
+    await leader.run_until_done(asyncio.gather(*links))
+    assert max(leader.batch_sizes) == 8
+
+
+async def test_full_queue_refuses_only_its_own_flow(monkeypatch, unlimited_read_wait):
+    monkeypatch.setattr(admission, "MAX_WAITER_COUNT", 10)
+    leader = SaturatedLeader(monkeypatch)
+    tenants = ["lab"] * (FRAMES_PER_BATCH + 12) + ["other"]
+    reads = [leader.serve(tenant, 1, Priority.READS) for tenant in tenants]
+    results = await leader.run_until_done(asyncio.gather(*reads, return_exceptions=True))
+    assert [x and x.code for x in results[-4:]] == [None, "overloaded", "overloaded", None]
+
+
+async def test_read_that_has_waited_too_long_is_refused_unless_it_has_started(monkeypatch):
+    monkeypatch.setattr(admission, "MAX_READ_WAIT_SECONDS", -1.0)
+    leader = SaturatedLeader(monkeypatch)
+    await leader.serve("link", FRAMES_PER_BATCH)
+    calls = asyncio.gather(
+        leader.serve("lab", 1, Priority.READS),
+        leader.serve("lab", 1, Priority.COMMANDS),
+        leader.term.wait_for_capacity(Flow(Priority.READS, "lab"), is_started=True),
+        return_exceptions=True,
+    )
+    results = await leader.run_until_done(calls)
+    assert [x and x.code for x in results] == ["overloaded", None, None]

@@ -8,7 +8,8 @@ import pytest
 
 from lomara.aggregator.clock import ResponsiveClock
 from lomara.aggregator.discovery import PROBE_TIMEOUT_SECONDS, create_link_settings
-from lomara.aggregator.link import MAX_REPORTS_PER_FRAME, LeaderLink
+from lomara.aggregator.link import LeaderLink
+from lomara.aggregator.report_queue import MAX_REPORTS_PER_FRAME
 from lomara.config import load_node_config
 from lomara.coordinator.links.acceptance import create_follower_response
 from lomara.coordinator.replication import driver

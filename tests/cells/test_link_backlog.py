@@ -1,20 +1,15 @@
-"""A saturated leader serves its links in rotation, and nothing limits the root's frame rate."""
+"""A cell's frames count toward the bounds of the leader's batch."""
 
 import asyncio
-import itertools
 from unittest import mock
 
 import pytest
 
 from lomara.coordinator.cells import link
+from lomara.coordinator.replication.admission import Flow, Priority
 
 
-@pytest.mark.parametrize(("frame_seconds", "expected_count"), [(0.0, 0), (1.0, 100)])
-async def test_only_costly_frames_wait_for_the_other_links(
-    monkeypatch, frame_seconds, expected_count
-):
-    cpu_times = itertools.count(0.0, frame_seconds)
-    monkeypatch.setattr("time.thread_time", lambda: next(cpu_times))
+async def test_each_frame_is_admitted_in_the_flow_of_its_cell():
     term = mock.Mock(cell_links={}, wait_for_capacity=mock.AsyncMock())
     term.submit = lambda function, wake=True: function(term.controller)
     receive = mock.AsyncMock(side_effect=[*[b"frame"] * 100, ConnectionResetError])
@@ -24,4 +19,5 @@ async def test_only_costly_frames_wait_for_the_other_links(
     await asyncio.sleep(0)
 
     assert term.controller.cells.receive.call_count == 100
-    assert term.wait_for_capacity.await_count == pytest.approx(expected_count, abs=1)
+    expected_call = mock.call(Flow(Priority.REPORTS, "cell 0"), len(b"frame"))
+    assert term.wait_for_capacity.await_args_list == [expected_call] * 100

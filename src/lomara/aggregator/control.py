@@ -24,6 +24,7 @@ from lomara.protocol.box import (
     INLINE_FEATURE,
     PROTOCOL_VERSION,
     BoxMessage,
+    Evaluation,
     Heartbeat,
     Hello,
     NoAnswer,
@@ -409,6 +410,8 @@ class ControlService:
         else:
             if isinstance(message, Release) and message.outcome != "uploaded":
                 self._sums.cancel_expected_update(message.lease)
+            elif isinstance(message, Evaluation):
+                self._context.link.check_queue_space(connection.box)
             self._context.send_report(BoxSent(message))
 
     def _join(self, connection: _Connection, hello: Hello) -> None:
@@ -419,6 +422,7 @@ class ControlService:
                 f"expected {PROTOCOL_VERSION}",
             )
         self._context.access.check_box(connection.peer, hello.box, hello.site)
+        self._context.link.check_queue_space(hello.box)
         connection.box, connection.site = hello.box, hello.site
         if INLINE_FEATURE in hello.capacity.features:
             connection.inline_recipient = InlineRecipient(connection.socket, hello.capacity)

@@ -5,13 +5,14 @@ import contextlib
 import logging
 import time
 from collections import deque
-from typing import NamedTuple, Protocol
+from typing import Any, NamedTuple, Protocol
 
 import aiohttp
 import msgspec
 
 from lomara.aggregator.clock import ResponsiveClock
 from lomara.aggregator.discovery import LINK_ERRORS, LinkDialer, LinkSettings, receive_frame
+from lomara.aggregator.report_queue import MAX_REPORTS_PER_FRAME, ReportQueue
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.link import (
     LINK_PATH,
@@ -38,12 +39,12 @@ logger = logging.getLogger(__name__)
 GATEWAY_TIMEOUT_FACTOR = 5
 # Real seconds for which reports collect after a frame, unless a round waits for one of them.
 MIN_FRAME_INTERVAL_SECONDS = 0.02
-MAX_REPORTS_PER_FRAME = 2000
 # A slow leader gets fewer, larger frames, which cost it less per report.
 MAX_UNCOMMITTED_FRAME_COUNT = 8
 # Past this many uncommitted reports, the worker admits no new box.
 MAX_BACKLOG_COUNT = 50_000
-_MAX_REPORT_BYTES = 8 * 2**20  # Of a frame with several reports. The leader limits a gateway's.
+# The deferred reports that are sent and not committed. Any other report waits behind them.
+MAX_UNCOMMITTED_DEFERRED_BYTES = 512 * 1024
 _URGENT_REPORT_TYPES = (SumStored, SumHeld, RoundAggregated, RoundPrepared)
 
 _encode = msgspec.msgpack.Encoder().encode
@@ -65,7 +66,8 @@ class LinkListener(Protocol):
 
 class _SentFrame(NamedTuple):
     sequence: int
-    reports: list[Report]
+    report_count: int
+    deferred_bytes: int
     encoded: bytes
 
 
@@ -82,7 +84,7 @@ class LeaderLink(LinkDialer):
         self._frame_cluster_time = 0.0
         self.frame_wall_time: float | None = None  # Of the frame whose orders are being processed.
         self._frame_real_time = time.monotonic()
-        self._queued: list[Report] = []
+        self._queue = ReportQueue()
         self._uncommitted: deque[_SentFrame] = deque()
         self._backlog_count = 0
         self._sequence = 0
@@ -110,8 +112,18 @@ class LeaderLink(LinkDialer):
         clock = self._settings.cluster_clock
         return self._frame_cluster_time + clock.to_cluster_seconds(elapsed_seconds)
 
+    def check_queue_space(self, box: str) -> None:
+        """Raise `overloaded` unless the box may add an evaluation or a hello."""
+        self._queue.check_space(box)
+
+    def _get_deferred_budget(self) -> int:
+        return MAX_UNCOMMITTED_DEFERRED_BYTES - sum(x.deferred_bytes for x in self._uncommitted)
+
+    def _has_reports(self) -> bool:
+        return self._queue.has_reports(self._get_deferred_budget())
+
     def send_report(self, report: Report) -> None:
-        self._queued.append(report)
+        self._queue.add_report(report)
         self._backlog_count += 1
         if isinstance(report, _URGENT_REPORT_TYPES) or not self._is_collecting:
             self._has_output.set()
@@ -119,7 +131,7 @@ class LeaderLink(LinkDialer):
     def end_collection(self) -> None:
         """Send the queued reports, or else the next one, without waiting for others."""
         self._is_collecting = False
-        if self._queued:
+        if self._has_reports():
             self._has_output.set()
 
     def _get_timeout_factor(self) -> float:
@@ -148,7 +160,7 @@ class LeaderLink(LinkDialer):
         )
         if is_new_session:
             self._session = session
-            self._queued.clear()
+            self._queue = ReportQueue()
             self._uncommitted.clear()
             self._backlog_count = self._sequence = 0
         self._listener.on_link_opened(is_new_session)
@@ -164,7 +176,10 @@ class LeaderLink(LinkDialer):
         self._frame_real_time = time.monotonic()
         self._record_frame()
         while self._uncommitted and self._uncommitted[0].sequence <= frame.committed_sequence:
-            self._backlog_count -= len(self._uncommitted.popleft().reports)
+            sent = self._uncommitted.popleft()
+            self._backlog_count -= sent.report_count
+            if sent.deferred_bytes and not self._is_collecting and self._has_reports():
+                self._has_output.set()
         self._frame_interval = frame.interval
 
     async def _send_frames(self, socket: aiohttp.ClientWebSocketResponse) -> None:
@@ -181,9 +196,10 @@ class LeaderLink(LinkDialer):
                     await socket.send_bytes(self._encode_frame([]))
                     await asyncio.sleep(self._timing.heartbeat_seconds)
                     continue
-                self._is_collecting = bool(self._queued)
-                await socket.send_bytes(self._create_frame())
-                if len(self._queued) < MAX_REPORTS_PER_FRAME:
+                self._is_collecting = self._has_reports()
+                frame, has_backlog = self._create_frame(), self._has_reports()
+                await socket.send_bytes(frame)
+                if not has_backlog:
                     await self._wait_for_output()
 
     async def _wait_for_output(self) -> None:
@@ -193,7 +209,7 @@ class LeaderLink(LinkDialer):
         if self._is_collecting:
             await self._wait_for_wakeup(MIN_FRAME_INTERVAL_SECONDS - interval)
             self._is_collecting = False
-        if not self._queued:
+        if not self._has_reports():
             await self._wait_for_wakeup(self._timing.heartbeat_seconds - interval)
 
     async def _wait_for_wakeup(self, timeout_seconds: float) -> None:
@@ -204,7 +220,8 @@ class LeaderLink(LinkDialer):
         self._has_output.clear()
         timer.cancel()
 
-    def _encode_frame(self, reports: list[Report]) -> bytes:
+    def _encode_frame(self, reports: list[Any]) -> bytes:
+        """`reports` are already encoded."""
         # A large backlog can wait in the leader, which would lengthen the round trip.
         order_time = (
             self._frame_cluster_time if self._backlog_count < MAX_REPORTS_PER_FRAME else None
@@ -213,12 +230,10 @@ class LeaderLink(LinkDialer):
         return _encode(ReportFrame(self._sequence, reports, credits, order_time))
 
     def _create_frame(self) -> bytes:
-        reports = self._queued[:MAX_REPORTS_PER_FRAME]
+        reports, deferred_bytes = self._queue.take_reports(self._get_deferred_budget())
         if not reports:
             return self._encode_frame([])
         self._sequence += 1
-        while len(encoded := self._encode_frame(reports)) > _MAX_REPORT_BYTES and len(reports) > 1:
-            del reports[len(reports) // 2 :]
-        del self._queued[: len(reports)]
-        self._uncommitted.append(_SentFrame(self._sequence, reports, encoded))
+        encoded = self._encode_frame(reports)
+        self._uncommitted.append(_SentFrame(self._sequence, len(reports), deferred_bytes, encoded))
         return encoded

@@ -47,6 +47,7 @@ from lomara.leadership.credit_allocation import CreditAllocator
 from lomara.leadership.credits import CreditLedger
 from lomara.leadership.deadlines import DeadlineTracker
 from lomara.leadership.deletions import DeletionQueue
+from lomara.leadership.evaluation_reports import filter_evaluations
 from lomara.leadership.expiry import ExpiryQueue
 from lomara.leadership.explanations import explain_share, measure_share
 from lomara.leadership.formats import convert_to_stored_form, decode_snapshot, encode_snapshot
@@ -291,7 +292,8 @@ class Controller:
         if frame.sequence <= worker.last_sequence:
             return
         self.health.record_reports(frame.reports)
-        logged_reports = [x for x in frame.reports if type(x) not in _UNLOGGED_REPORT_TYPES]
+        reports = filter_evaluations(self.state, frame.reports)
+        logged_reports = [x for x in reports if type(x) not in _UNLOGGED_REPORT_TYPES]
         self.apply(ApplyReports(worker_name, session, frame.sequence, logged_reports))
         for report in [report for report in frame.reports if type(report) in _SOFT_REPORT_TYPES]:
             if isinstance(report, OrderFailed):

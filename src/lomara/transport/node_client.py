@@ -10,7 +10,7 @@ from lomara.protocol.errors import LomaraError
 from lomara.protocol.link import MIN_PEER_TIMEOUT_SECONDS
 from lomara.protocol.values import Blob
 from lomara.runtime.concurrency import run_together
-from lomara.transport.connection import Connection
+from lomara.transport.connection import Connection, Pacer
 from lomara.transport.messages import (
     AddSums,
     Body,
@@ -36,6 +36,7 @@ class NodeTransferClient:
     """Each call is one attempt, which raises OSError or LomaraError. storage.peers retries."""
 
     def __init__(self, ssl_context: ssl.SSLContext | None) -> None:
+        self.pace_body: Pacer | None = None  # Of the blobs that it sends.
         self._pool = ConnectionPool(
             ssl_context,
             timeout_seconds=MIN_PEER_TIMEOUT_SECONDS,
@@ -86,7 +87,7 @@ class NodeTransferClient:
         connection, reply = await self._pool.send_request(address, request)
         with self._pool.use(connection):
             if isinstance(reply, Continue):
-                await connection.send_body(data)
+                await connection.send_body(data, self.pace_body)
                 reply = await receive_reply(connection)
             expect_reply(reply, Stored)
 

@@ -1,10 +1,11 @@
 """The input and output of the operations that the leader runs.
 
 An operation is a synchronous function of a Call. A query returns its response, and an action
-returns a Change. Neither modifies the state.
+returns a Change. Neither modifies the state. A query passes each part of its response that grows
+with the state to Call.builder, so that the leader can compute it in steps.
 """
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
 from typing import NamedTuple, TypeVar
 
@@ -12,6 +13,7 @@ import msgspec
 
 from lomara.config import NodeConfig
 from lomara.coordinator.api.access import can_access_site, can_access_tenant
+from lomara.coordinator.api.deferral import ResponseBuilder
 from lomara.core.commands import Command
 from lomara.core.state import ClusterState, Task
 from lomara.core.tasks.administration import get_task
@@ -53,6 +55,7 @@ class Call:
     node: NodeConfig
     envelope: Envelope
     archived_records: Mapping[str, list[api.VersionInfo]] = field(default_factory=dict)  # By blob.
+    builder: ResponseBuilder = field(default_factory=ResponseBuilder)
 
     @property
     def state(self) -> ClusterState:
@@ -97,6 +100,11 @@ class Call:
     def list_tasks(self) -> list[Task]:
         return list_accessible_tasks(self.state, self.identity)
 
+    def iterate_tasks(self) -> Iterator[Task]:
+        """Like list_tasks, for the builder. Without an identity, it has every task."""
+        tasks = self.list_tasks() if self.envelope.identity else self.state.tasks.values()
+        return skip_deleted_tasks(self.state, tasks)
+
 
 @dataclass(frozen=True)
 class Change:
@@ -117,6 +125,12 @@ class Change:
 
 Query = Callable[[Call], msgspec.Struct]
 Action = Callable[[Call], Change]
+
+
+def skip_deleted_tasks(state: ClusterState, tasks: Iterable[Task]) -> Iterator[Task]:
+    """Yield each of `tasks` in its form at that time, unless it has been deleted by then."""
+    keys = [(task.spec.name, task.id) for task in tasks]
+    return (task for key in keys for task in state.find_tasks([key]))
 
 
 def list_accessible_tasks(state: ClusterState, identity: Identity) -> list[Task]:

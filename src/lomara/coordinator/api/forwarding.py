@@ -2,12 +2,14 @@
 
 import asyncio
 import contextlib
+import dataclasses
 import logging
 import math
 import time
 from collections.abc import Iterable
 from datetime import UTC, datetime
 from functools import cache
+from itertools import takewhile
 
 import aiohttp
 import msgspec
@@ -29,14 +31,17 @@ from lomara.coordinator.api.calls import (
     Query,
     TimeBounds,
 )
+from lomara.coordinator.api.deferral import DeferringBuilder
 from lomara.coordinator.api.idempotency import (
     check_not_outdated,
     check_not_refused,
     find_earlier_response,
     list_refusal_commands,
 )
+from lomara.coordinator.api.pacing import LoopPacer, create_flow
 from lomara.coordinator.cells.client import CellClient
 from lomara.coordinator.cells.gathering import CELL_QUERY_NAMES, select_cells, wait_for_cells
+from lomara.coordinator.replication.admission import Priority
 from lomara.coordinator.replication.driver import Driver
 from lomara.core.commands import RecordAudit
 from lomara.core.state import AuditEntry
@@ -52,6 +57,8 @@ CLOCK_ROUND_TRIP_SECONDS = 0.005
 _READ_CLOCK_OPERATION = "read_clock"
 # No user sees their answers, and the action that follows checks them again. So they need no commit.
 _ADVISORY_QUERIES = frozenset({"list_storage_targets"})
+# Cheap steps of actions and readiness checks, which must not wait behind their tenant's reads.
+_COMMAND_QUERIES = frozenset({"confirm_access", *_ADVISORY_QUERIES})
 
 logger = logging.getLogger(__name__)
 
@@ -85,6 +92,7 @@ class LeaderForwarder:
             node,
             lambda name, path, body, cell: self.post_to_coordinator(name, path, body, cell=cell),
         )
+        self.pacer = LoopPacer(driver)
         self.archiver = VersionArchiver(driver, node)
         self._queries = {query.__name__: query for query in queries}
         self._actions = {action.__name__: action for action in actions}
@@ -237,8 +245,11 @@ class LeaderForwarder:
         term = self._driver.get_term()
         if envelope.operation == _READ_CLOCK_OPERATION:
             return msgspec.json.encode(LeaderClock(term.get_cluster_time(), term.start_time))
-        await term.wait_for_capacity()
+        is_action = envelope.operation in self._actions
+        is_command = is_action or envelope.operation in _COMMAND_QUERIES
+        flow = create_flow(Priority.COMMANDS if is_command else Priority.READS, envelope.identity)
         while True:
+            await self._driver.get_term().wait_for_capacity(flow, len(envelope.body) * is_action)
             try:
                 return await self._answer_operation(envelope)
             except ArchivesNotLoadedError as error:
@@ -255,11 +266,21 @@ class LeaderForwarder:
                 with contextlib.suppress(LomaraError):  # A refusal must wait for the commit.
                     call = term.submit(lambda _: self._create_call(envelope), wake=False)
                     return msgspec.json.encode(query(call))
-            # Encoding at once keeps later, uncommitted changes out of the response.
-            return await self._driver.read(
-                lambda _: msgspec.json.encode(query(self._create_call(envelope)))
-            )
+            return await self._answer_query(query, envelope)
         raise LomaraError("not_found", f"the leader has no operation {envelope.operation!r}")
+
+    async def _answer_query(self, query: Query, envelope: Envelope) -> bytes:
+        """As in Driver.read, the answer waits until the state that it saw is committed."""
+        term = self._driver.get_term()
+        try:
+            builder = DeferringBuilder()
+            response = query(dataclasses.replace(self._create_call(envelope), builder=builder))
+            steps = takewhile(lambda _: term.is_active, builder)
+            await self.pacer.run_steps(create_flow(Priority.READS, envelope.identity), steps)
+            # Encoding at once keeps later, uncommitted changes out of the response.
+            return msgspec.json.encode(response)
+        finally:
+            await term.wait_for_commit(is_urgent=False)
 
     def _create_call(self, envelope: Envelope) -> Call:
         check_revocation(self._driver.controller.state, envelope.identity)

@@ -15,6 +15,7 @@ from lomara.consensus.peers import SupervisorClient, read_advice
 from lomara.coordinator.api.access import can_access_site, can_access_tenant, check_revocation
 from lomara.coordinator.api.arrivals import ARRIVAL_TIME_KEY
 from lomara.coordinator.api.calls import Envelope, Query, TimeBounds, list_accessible_tasks
+from lomara.coordinator.api.deferral import DeferringBuilder
 from lomara.coordinator.api.forwarding import (
     FORWARDING_PATH,
     POLL_INTERVAL_SECONDS,
@@ -23,6 +24,7 @@ from lomara.coordinator.api.forwarding import (
 from lomara.coordinator.api.operations import cluster as cluster_operations
 from lomara.coordinator.api.operations import gateways as gateway_operations
 from lomara.coordinator.api.operations import tasks as task_operations
+from lomara.coordinator.api.pacing import create_flow
 from lomara.coordinator.api.requests import decode_query
 from lomara.coordinator.cells.endpoints import CellWorkers, EndpointDirectory, list_cell_workers
 from lomara.coordinator.cells.status import add_cell_statuses
@@ -35,6 +37,7 @@ from lomara.coordinator.dashboard.fleet import (
 )
 from lomara.coordinator.dashboard.recent_shares import ShareRecorder, ShareSample
 from lomara.coordinator.dashboard.tenants import list_tenants
+from lomara.coordinator.replication.admission import Priority
 from lomara.coordinator.replication.driver import Driver
 from lomara.coordinator.replication.upgrade import describe_outdated_peers, list_outdated_nodes
 from lomara.coordinator.zones import assess_zones
@@ -230,7 +233,9 @@ class LocalHandlers:
         query = decode_query(request, api.ShareHistoryQuery)
         await self._confirm_access(identity)
         tasks = list_accessible_tasks(self._driver.controller.state, identity)
-        history = self._shares.get_history(tasks, query.point_count)
+        builder = DeferringBuilder()
+        history = self._shares.get_history(tasks, query.point_count, builder)
+        await self._forwarder.pacer.run_steps(create_flow(Priority.READS, identity), builder)
         history.tenant_series = [
             item for item in history.tenant_series if can_access_tenant(identity, item.tenant)
         ]

@@ -1,14 +1,17 @@
 """Prometheus metrics: this process's own, and the cluster's as its replica knows them."""
 
 from collections.abc import Iterator
+from itertools import chain, islice
 from typing import get_args
 
 from prometheus_client import CollectorRegistry, Counter, Gauge, Histogram, ProcessCollector
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
+from prometheus_client.exposition import generate_latest
 from prometheus_client.registry import Collector
 
 from lomara.config import NodeConfig
 from lomara.consensus.peers import read_advice
+from lomara.coordinator.api.calls import skip_deleted_tasks
 from lomara.coordinator.api.operations.cluster import summarize_cluster
 from lomara.coordinator.api.site_metrics import (
     collect_gateway_metrics,
@@ -19,7 +22,7 @@ from lomara.coordinator.cells.status import add_cell_statuses, describe_cell
 from lomara.coordinator.cells.task_counts import TaskLoads, get_total_load
 from lomara.coordinator.replication.driver import Driver
 from lomara.coordinator.zones import assess_zones
-from lomara.core.state import ClusterState
+from lomara.core.state import ClusterState, Task
 from lomara.core.tasks.storage_quotas import compute_reserved_bytes
 from lomara.leadership.controller import Controller
 from lomara.protocol import api
@@ -29,6 +32,8 @@ from lomara.security.expiry import read_expiry_time
 from lomara.security.identity import Identity
 
 _LATENCY_BUCKETS = (0.005, 0.025, 0.1, 0.25, 1.0, 5.0, 30.0)
+TASKS_PER_STEP = 25
+_HEADER_LINE_COUNT = 2  # HELP and TYPE.
 
 
 def _create_gauge(name: str, description: str, value: float) -> Metric:
@@ -40,6 +45,14 @@ def _create_gauges(name: str, description: str, label: str, values: dict[str, fl
     for label_value, value in values.items():
         family.add_metric([label_value], value)
     return family
+
+
+class _FamilyCollector(Collector):
+    def __init__(self, family: Metric) -> None:
+        self._family = family
+
+    def collect(self) -> list[Metric]:
+        return [self._family]
 
 
 class ApiMetrics(Collector):
@@ -81,6 +94,29 @@ class ApiMetrics(Collector):
         self._request_counts.labels(route_name, status).inc()
         self._request_seconds.labels(route_name).observe(seconds)
 
+    def write_text(self, parts: list[bytes]) -> Iterator[None]:
+        """Append the exposition to `parts` in steps, of which the first reads the attributes."""
+        driver, cell_loads = self._driver, self.cell_loads
+        parts.append(generate_latest(self.registry))
+        if driver.leader is None or not self._has_every_cell():
+            return
+        controller, is_leader = driver.controller, driver.is_leader
+        tasks = skip_deleted_tasks(controller.state, controller.state.tasks.values())
+        texts: dict[str, list[bytes]] = {}  # By family, whose lines must be adjacent.
+        while (group := list(islice(tasks, TASKS_PER_STEP))) or not texts:
+            for family in _collect_task_metrics(controller, group, cell_loads, is_leader=is_leader):
+                text = generate_latest(_FamilyCollector(family))
+                if family.name in texts:
+                    text = text.split(b"\n", _HEADER_LINE_COUNT)[-1]
+                texts.setdefault(family.name, []).append(text)
+            yield
+        parts += chain.from_iterable(texts.values())
+
+    def _has_every_cell(self) -> bool:
+        """A counter without one cell's part would seem to have been reset."""
+        count = min(len(self.cell_statuses), len(self.cell_loads))
+        return count >= self._node.cluster.cell_count - 1
+
     def collect(self) -> Iterator[Metric]:
         driver = self._driver
         yield _create_gauge("is_leader", "1 if this coordinator leads.", driver.is_leader)
@@ -112,17 +148,14 @@ class ApiMetrics(Collector):
         if cluster.cell_count > 1:
             add_cell_statuses(status, self.cell_statuses, cluster)
         yield from _collect_cell_metrics(status.cells or [describe_cell(driver.controller, status)])
-        if min(len(self.cell_statuses), len(self.cell_loads)) < cluster.cell_count - 1:
-            return  # A counter without one cell's part would seem to have been reset.
+        if not self._has_every_cell():
+            return
         yield from _collect_cluster_metrics(status)
         yield from _collect_node_metrics(status, self._node)
         yield from collect_site_metrics(self.sites)
         yield from collect_gateway_metrics(self.gateways)
         yield from collect_version_metrics(status)
         yield from _collect_storage_metrics(driver.controller.state)
-        yield from _collect_task_metrics(
-            driver.controller, self.cell_loads, is_leader=driver.is_leader
-        )
         if driver.is_leader:
             yield from _collect_credit_metrics(status)
             yield _create_gauges(
@@ -223,7 +256,7 @@ _TASK_GAUGES = {
 
 
 def _collect_task_metrics(
-    controller: Controller, cell_loads: list[TaskLoads], *, is_leader: bool
+    controller: Controller, tasks: list[Task], cell_loads: list[TaskLoads], *, is_leader: bool
 ) -> Iterator[Metric]:
     labels = ["task", "tenant"]
     gauges = {
@@ -234,10 +267,10 @@ def _collect_task_metrics(
     errors = CounterMetricFamily(
         "lomara_task_errors", "Failed leases and rejected updates.", labels=[*labels, "type"]
     )
-    for name, task in controller.state.tasks.items():
-        load = get_total_load(controller, task, cell_loads)
+    for task in tasks:
+        load = get_total_load(controller, task, cell_loads, has_reasons=False)
         latest, share = task.versions[-1], load.share
-        label_values = [name, task.spec.tenant]
+        label_values = [task.spec.name, task.spec.tenant]
         values = {
             "running": task.status == "running",
             "version": latest.number,

@@ -41,6 +41,7 @@ from lomara.coordinator.api.operations import usage as usage_operations
 from lomara.coordinator.api.operations import user_tokens as user_token_operations
 from lomara.coordinator.api.operations import versions as version_operations
 from lomara.coordinator.api.operations.backup import REPLICA_PATH, SnapshotExporter
+from lomara.coordinator.api.pacing import create_flow
 from lomara.coordinator.api.requests import create_envelope
 from lomara.coordinator.api.transfers import BlobTransfers
 from lomara.coordinator.api.uploads import ActiveUploads
@@ -55,6 +56,7 @@ from lomara.coordinator.dashboard.assets import (
     SECURITY_HEADERS,
     create_asset_response,
 )
+from lomara.coordinator.replication.admission import Priority
 from lomara.coordinator.replication.driver import Driver
 from lomara.coordinator.replication.isolation import resign_when_cut_from_site, resign_when_isolated
 from lomara.coordinator.responses import create_error_response
@@ -257,7 +259,7 @@ class _ApiServer:
             return result
         content_type = "application/octet-stream" if route.response is bytes else "application/json"
         body = result if isinstance(result, bytes) else msgspec.json.encode(result)
-        return web.Response(body=body, content_type=content_type)
+        return await self._transfers.send_body(request, identity, body, content_type)
 
     async def _call_operation(
         self, route: Route[object], request: web.Request, identity: Identity | None
@@ -286,17 +288,20 @@ class _ApiServer:
     async def _get_metrics(self, request: web.Request, identity: Identity | None) -> Result:
         local, metrics = self._local, self._metrics
         assert identity is not None
-        metrics.voters, metrics.cell_statuses, metrics.cell_loads, overview = await asyncio.gather(
+        voters, cell_statuses, cell_loads, overview = await asyncio.gather(
             local.find_voters(),
             local.list_cell_statuses(),
             local.query_live_cells(list_cell_loads, TaskLoads),
             local.describe_sites(identity),
         )
-        metrics.sites, metrics.gateways = overview
-        return web.Response(
-            body=prometheus_client.generate_latest(self._metrics.registry),
-            headers={hdrs.CONTENT_TYPE: prometheus_client.CONTENT_TYPE_PLAIN_0_0_4},
-        )
+        flow, pacer = create_flow(Priority.READS, identity), self._forwarder.pacer
+        await pacer.wait_for_turn(flow, is_started=False)
+        metrics.voters, metrics.cell_statuses = voters, cell_statuses
+        metrics.cell_loads, (metrics.sites, metrics.gateways) = cell_loads, overview
+        parts: list[bytes] = []
+        await pacer.run_steps(flow, metrics.write_text(parts))
+        content_type = prometheus_client.CONTENT_TYPE_PLAIN_0_0_4
+        return await self._transfers.send_body(request, identity, b"".join(parts), content_type)
 
     async def _get_openapi(self, request: web.Request, identity: Identity | None) -> Result:
         return _encode_openapi_document()

@@ -1,7 +1,7 @@
 """Streams models between a client and the aggregators, on the coordinator that it contacted.
 
-The event loop may also run the leader, so it handles one chunk at a time, and threads do the disk
-writes and the passes over a whole model.
+The event loop may also run the leader, so it handles one chunk in an iteration, and threads do the
+disk writes and the passes over a whole model.
 """
 
 import asyncio
@@ -15,7 +15,7 @@ from pathlib import Path
 from typing import IO, Any
 
 import msgspec
-from aiohttp import web
+from aiohttp import hdrs, web
 from aiohttp.http_exceptions import LineTooLong
 
 from lomara.config import NodeConfig
@@ -25,6 +25,7 @@ from lomara.coordinator.api.calls import Envelope
 from lomara.coordinator.api.forwarding import FORWARDING_PATH, LeaderForwarder
 from lomara.coordinator.api.operations import blobs as blob_operations
 from lomara.coordinator.api.operations.blobs import BlobLocation, StorageTargets
+from lomara.coordinator.api.pacing import create_flow
 from lomara.coordinator.api.requests import (
     CLIENT_TIMEOUT_SECONDS,
     compute_request_id,
@@ -34,6 +35,7 @@ from lomara.coordinator.api.requests import (
     parse_start_time,
 )
 from lomara.coordinator.api.whole_models import join_model_parts
+from lomara.coordinator.replication.admission import Priority
 from lomara.core.commands import AddBundle, SubmitTask
 from lomara.protocol import api, bundles
 from lomara.protocol.errors import LomaraError
@@ -98,6 +100,7 @@ class BlobTransfers:
         self._forwarder = forwarder
         self._node = node
         self._peers = BlobPeers(node)
+        self._peers.client.pace_body = self._pace_copy
         self._threads = DiskThreads("spool", _DISK_THREAD_COUNT)
         self._submissions = _ConcurrencyLimit("submissions", MAX_SUBMISSION_COUNT)
         self._downloads = _ConcurrencyLimit("downloads", MAX_DOWNLOAD_COUNT)
@@ -106,13 +109,62 @@ class BlobTransfers:
         self._peers.close()
         self._threads.close()
 
+    async def _wait_for_step(self, identity: Identity | None) -> None:
+        await self._forwarder.pacer.wait_for_step(create_flow(Priority.TRANSFERS, identity))
+
+    async def _pace_copy(self, remaining_bytes: int) -> int:
+        await self._wait_for_step(None)
+        return min(remaining_bytes, CHUNK_BYTES)
+
+    async def _read_chunks(
+        self, request: web.Request, identity: Identity | None
+    ) -> AsyncIterator[bytes]:
+        while True:
+            async with asyncio.timeout(CLIENT_TIMEOUT_SECONDS):
+                chunk = await request.content.read(CHUNK_BYTES)
+            if not chunk:
+                return
+            yield chunk
+            if not request.content.at_eof():
+                await self._wait_for_step(identity)
+
+    async def send_body(
+        self, request: web.Request, identity: Identity | None, body: bytes, content_type: str
+    ) -> web.StreamResponse:
+        """Return the response with `body`. A large one has been sent, like a download."""
+        headers = {hdrs.CONTENT_TYPE: content_type}
+        if len(body) <= CHUNK_BYTES:
+            return web.Response(body=body, headers=headers)
+        response = web.StreamResponse(headers=headers)
+        response.content_length = len(body)
+        try:
+            for offset in range(0, len(body), CHUNK_BYTES):
+                chunk = body[offset : offset + CHUNK_BYTES]
+                await self._send_chunk(request, identity, response, chunk)
+        except OSError:
+            if request.transport:
+                request.transport.abort()
+        return response
+
+    async def _send_chunk(
+        self,
+        request: web.Request,
+        identity: Identity | None,
+        response: web.StreamResponse,
+        chunk: bytes | bytearray,
+    ) -> None:
+        await self._wait_for_step(identity)
+        async with asyncio.timeout(CLIENT_TIMEOUT_SECONDS):
+            await response.prepare(request)
+            await response.write(chunk)
+
     async def submit_task(self, request: web.Request, identity: Identity | None) -> bytes:
         get_body_size(request, api.MAX_JSON_BYTES + MAX_MODEL_BYTES)
         with self._submissions.admit_transfer(identity):
             spec = await _read_spec(request)
             # This first call refuses a forbidden submission before its model is read.
             await self._list_targets(identity, convert_to_table(spec))
-            async with self._spool_model(_read_chunks(request)) as model:
+            async with self._spool_model(self._read_chunks(request, identity)) as model:
                 command = await self._store_initial_version(identity, spec, model)
         operation = blob_operations.submit_task.__name__
         body = msgspec.json.encode(msgspec.structs.replace(command, spec=convert_to_table(spec)))
@@ -188,7 +240,7 @@ class BlobTransfers:
         with self._submissions.admit_transfer(identity):
             await self._list_targets(identity, {"tenant": tenant})
             content = bytearray()
-            async for chunk in _read_chunks(request):
+            async for chunk in self._read_chunks(request, identity):
                 content += chunk
             files = await asyncio.to_thread(bundles.unpack_bundle, bytes(content))
             archive = await asyncio.to_thread(bundles.pack_bundle, files)
@@ -298,9 +350,7 @@ class BlobTransfers:
                         # The leader has just admitted the first chunk, and also admits the last.
                         needs_leader = response.prepared and not remaining_bytes
                         await self._check_download(identity, needs_leader)
-                        async with asyncio.timeout(CLIENT_TIMEOUT_SECONDS):
-                            await response.prepare(request)
-                            await response.write(chunk)
+                        await self._send_chunk(request, identity, response, chunk)
             except (LomaraError, OSError) as error:
                 if not response.prepared:
                     raise
@@ -381,15 +431,6 @@ def _create_spool_file(directory: Path) -> IO[bytes]:
 def _write_chunk(file: IO[bytes], chunk: bytes) -> None:
     file.write(chunk)
     file.flush()
-
-
-async def _read_chunks(request: web.Request) -> AsyncIterator[bytes]:
-    while True:
-        async with asyncio.timeout(CLIENT_TIMEOUT_SECONDS):
-            chunk = await request.content.read(CHUNK_BYTES)
-        if not chunk:
-            return
-        yield chunk
 
 
 async def _read_with_metadata(model: mmap.mmap, metadata: dict[str, str]) -> AsyncIterator[bytes]:

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import logging
-import time
 from collections.abc import Awaitable, Callable
 from functools import partial
 
@@ -26,6 +25,7 @@ from lomara.coordinator.links.acceptance import (
     create_follower_response,
 )
 from lomara.coordinator.links.sender import FrameSender, FrameSocket
+from lomara.coordinator.replication.admission import Flow, Priority
 from lomara.coordinator.replication.driver import Driver
 from lomara.coordinator.replication.term import Term
 from lomara.leadership.controller import Controller
@@ -36,9 +36,6 @@ from lomara.security.identity import get_peer_identity
 
 CELL_LINK_PATH = "/v1/internal/cell-link"
 _LEADERSHIP_POLL_SECONDS = 0.02
-# The CPU time of a link's frames, after which it waits behind a busy leader's other links. A peer
-# sends a frame for each of its batches, so a wait for every frame would let their queue grow.
-_MAX_UNQUEUED_CPU_SECONDS = 0.02
 
 logger = logging.getLogger(__name__)
 
@@ -62,15 +59,11 @@ async def serve_cell_link(
             term.request_plan()
 
     async def receive_frames() -> None:
-        cpu_seconds = 0.0
+        flow = Flow(Priority.REPORTS, f"cell {peer}")
         while True:
             frame = await receive()
-            if cpu_seconds > _MAX_UNQUEUED_CPU_SECONDS:
-                await term.wait_for_capacity()
-                cpu_seconds = 0.0
-            start_time = time.thread_time()
+            await term.wait_for_capacity(flow, len(frame))
             term.submit(partial(receive_frame, frame=frame), wake=False)
-            cpu_seconds += time.thread_time() - start_time
 
     receiver = asyncio.create_task(receive_frames())
     try:

@@ -1,7 +1,7 @@
 """What each log counts of a task on its own boxes, and the totals over all cells."""
 
 from collections import Counter, defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -116,8 +116,8 @@ def _count_task(call: Call, task: Task) -> TaskCounts:
 
 
 def list_cell_loads(call: Call) -> TaskLoads:
-    tasks = call.list_tasks() if call.envelope.identity else call.state.tasks.values()
-    return TaskLoads({_get_key(task): _measure_load(call.controller, task) for task in tasks})
+    loads = ((_get_key(x), _measure_load(call.controller, x)) for x in call.iterate_tasks())
+    return TaskLoads(call.builder.create_dict(loads))
 
 
 def count_cell_task(call: Call) -> OptionalTaskCounts:
@@ -133,11 +133,11 @@ def get_total_load(
     return _add_loads([_measure_load(root, task, has_reasons), *filter(None, loads)])
 
 
-def list_total_loads(
+def iterate_total_loads(
     call: Call, tasks: Iterable[Task], *, has_reasons: bool = True
-) -> list[tuple[Task, TaskLoad]]:
+) -> Iterator[tuple[Task, TaskLoad]]:
     root, answers = call.controller, call.decode_cell_answers(TaskLoads)
-    return [(task, get_total_load(root, task, answers, has_reasons=has_reasons)) for task in tasks]
+    return ((task, get_total_load(root, task, answers, has_reasons=has_reasons)) for task in tasks)
 
 
 def list_task_counts(call: Call, task: Task) -> list[TaskCounts]:

@@ -24,9 +24,11 @@ def list_tenants(
         for spec, fraction in zip(specs, compute_fractions(state, specs), strict=True):
             held[spec.tenant] += fraction * np.array(amounts)
     capacity = np.maximum(np.sum([cell.capacity for cell in cells], axis=0), 1e-9)
-    tenants = []
+    tenants, tasks_by_tenant = [], defaultdict(list)
+    for summary in listing.tasks:
+        tasks_by_tenant[summary.tenant].append(summary)
     for name, weight in sorted(listing.tenant_weights.items()):
-        tasks = [task for task in listing.tasks if task.tenant == name]
+        tasks = tasks_by_tenant[name]
         device_seconds = sum(task.share.window_device_seconds for task in tasks)
         entitled_seconds = sum(task.share.window_entitled_seconds for task in tasks)
         shares = dict(zip(RESOURCE_NAMES, (held[name] / capacity).tolist(), strict=True))

@@ -133,7 +133,7 @@ async def _receive_frames(
     async for message in socket:
         if message.type != WSMsgType.BINARY:
             return
-        await term.wait_for_worker_capacity(name)
+        await term.wait_for_worker_capacity(name, len(message.data))
         check_peer()
         frame = _frame_decoder.decode(message.data)
         if rights:

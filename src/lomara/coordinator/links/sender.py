@@ -6,6 +6,7 @@ from typing import Protocol
 
 # A peer that stops reading loses its link, and catches up when it reconnects.
 MAX_QUEUED_FRAME_COUNT = 1000
+MAX_QUEUED_BYTES = 64 * 2**20
 
 
 class FrameSocket(Protocol):
@@ -18,13 +19,15 @@ class FrameSender:
     def __init__(self, socket: FrameSocket) -> None:
         self._socket = socket
         self._frames: asyncio.Queue[bytes] = asyncio.Queue()
+        self._queued_bytes = 0
         self.sender = asyncio.create_task(self._send_frames())
 
     def send_frame(self, frame: bytes) -> None:
-        if self._frames.qsize() > MAX_QUEUED_FRAME_COUNT:
+        if self._frames.qsize() > MAX_QUEUED_FRAME_COUNT or self._queued_bytes > MAX_QUEUED_BYTES:
             self.close()
         else:
             self._frames.put_nowait(frame)
+            self._queued_bytes += len(frame)
 
     def close(self) -> None:
         self.sender.cancel()
@@ -32,4 +35,6 @@ class FrameSender:
     async def _send_frames(self) -> None:
         with contextlib.suppress(ConnectionError):
             while True:
-                await self._socket.send_bytes(await self._frames.get())
+                frame = await self._frames.get()
+                self._queued_bytes -= len(frame)
+                await self._socket.send_bytes(frame)

@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import logging
 import time
-from collections import deque
 from collections.abc import Callable, Iterable
 from functools import cache
 from typing import TypeVar
@@ -13,6 +12,7 @@ from lomara.config import NodeConfig
 from lomara.consensus.log import RECOVERY_EPOCH_INCREMENT, LeadershipLost, ReplicatedLog
 from lomara.coordinator.links.sender import FrameSender
 from lomara.coordinator.links.workers import WorkerLink
+from lomara.coordinator.replication.admission import AdmissionQueue, Flow, Priority
 from lomara.coordinator.replication.snapshots import SnapshotWriter
 from lomara.coordinator.replication.write_priority import WritePriority
 from lomara.coordinator.site_hours import list_clock_commands
@@ -38,6 +38,8 @@ MAX_CLOCK_STEPS_PER_BATCH = 4
 ONE_CLOCK_STEP_JOB_COUNT = 200
 # Reports and requests get this much CPU time per batch, so that a burst never delays the heartbeat.
 BATCH_CPU_SECONDS = 0.08
+# Likewise their bytes, which etcd replicates to two members in 0.1 s at 100 Mbit/s.
+BATCH_BYTES = 512 * 1024
 # The real seconds of a planning step, and of the pause for I/O before the next.
 PLAN_STEP_SECONDS = 0.02
 PLAN_PAUSE_SECONDS = 0.001
@@ -72,7 +74,8 @@ class Term:
         self._urgent_wakeup = asyncio.Event()  # A caller waits for the next batch.
         self._commit_waiters: list[asyncio.Future[bool]] = []
         self._write_priority = WritePriority()
-        self._capacity_waiters: deque[asyncio.Future[None]] = deque()
+        self._admission = AdmissionQueue()
+        self._batch_bytes = 0  # Of the frames and requests that the open batch has admitted.
         self._batch_cpu_time = time.thread_time()
         self._batch_plan_seconds = 0.0  # The CPU time of the open batch's planning steps.
         self._batch_interval = 0.0  # Real seconds between paced batches, or 0.
@@ -85,28 +88,34 @@ class Term:
         self.ended = asyncio.Event()
         self.start_time = self.get_cluster_time()
 
-    async def wait_for_capacity(self) -> None:
-        """Return once the open batch has CPU time left, and every earlier caller has resumed.
+    async def wait_for_capacity(
+        self, flow: Flow, byte_count: int = 0, *, is_started: bool = False
+    ) -> None:
+        """Return once it is the flow's turn, and the open batch has CPU time and bytes left.
 
-        A link waits again for each frame, so its backlog delays a request by only one frame.
+        The caller does its work before it awaits anything else, and logs about byte_count bytes.
+        Raise `overloaded` if the flow's queue is too long, unless the work is_started.
         """
-        if self.is_active and (self._capacity_waiters or self._is_batch_full()):
-            self._capacity_waiters.append(waiter := asyncio.get_running_loop().create_future())
+        if self.is_active and (self._admission.waiter_count or self._is_batch_full()):
+            waiter = self._admission.add_waiter(flow, is_started)
             self._request_batch()
             await waiter
+        self._batch_bytes += byte_count
 
     async def _admit_waiters(self) -> None:
         """Resume callers one by one, with no planning step between them to starve them."""
-        while self._capacity_waiters and not self._is_batch_full():
-            if not (waiter := self._capacity_waiters.popleft()).done():
-                waiter.set_result(None)
-                await asyncio.sleep(0)
+        while not self._is_batch_full() and self._admission.resume_next():
+            start_cpu_time, start_bytes = time.thread_time(), self._batch_bytes
+            await asyncio.sleep(0)
+            cpu_fraction = (time.thread_time() - start_cpu_time) / BATCH_CPU_SECONDS
+            byte_fraction = (self._batch_bytes - start_bytes) / BATCH_BYTES
+            self._admission.finish_work(max(cpu_fraction, byte_fraction))
 
-    async def wait_for_worker_capacity(self, worker_name: str) -> None:
+    async def wait_for_worker_capacity(self, worker_name: str, byte_count: int) -> None:
         queued_workers = self._controller.sessions.queued_workers
         queued_workers.add(worker_name)
         try:
-            await self.wait_for_capacity()
+            await self.wait_for_capacity(Flow(Priority.REPORTS, worker_name), byte_count)
         finally:
             queued_workers.discard(worker_name)
 
@@ -118,7 +127,10 @@ class Term:
         self._urgent_wakeup.set()
 
     def _is_batch_full(self) -> bool:
-        return self.is_active and time.thread_time() > self._batch_cpu_time + BATCH_CPU_SECONDS
+        return self.is_active and (
+            self._batch_bytes >= BATCH_BYTES
+            or time.thread_time() > self._batch_cpu_time + BATCH_CPU_SECONDS
+        )
 
     def submit(self, function: Callable[[Controller], Result], *, wake: bool = True) -> Result:
         """Run `function` on the controller. What it changes enters the next batch."""
@@ -204,7 +216,7 @@ class Term:
         finally:
             self.is_active = False
             self.ended.set()
-            _resolve_waiters(self._capacity_waiters, None)
+            self._admission.resume_all()
             _resolve_waiters(self._commit_waiters, False)
             for link in (*self.links.values(), *self.cell_links.values()):
                 link.close()
@@ -320,6 +332,7 @@ class Term:
         snapshot = self._snapshots.encode_if_due(controller, is_leader=True)
         batch = encode_batch(commands, state.cluster_version)
         self._batch_cpu_time, self._batch_plan_seconds = time.thread_time(), 0.0
+        self._batch_bytes = 0
         workers = state.workers.values()
         box_count = sum(len(worker.boxes) for worker in workers)
         frame_interval = get_frame_interval(len(workers), box_count, self.timing)

@@ -74,11 +74,15 @@ def get_arrays(call: Call) -> api.VersionArrays:
     task, by_site = call.get_task(), call.decode_body(api.ArrayQuery).by_site
     spec = task.spec
     version = get_retained_version(task, select_version(task, call.parameters["version"]).number)
-    sites = {
-        site: _describe_sums(means.report_count, version.site_arrays.get(site, {}))
+    # The copies keep the sites' sums consistent with the total.
+    parts = [
+        (site, means.report_count, dict(version.site_arrays.get(site, {})))
         for site, means in sorted(version.site_evaluations.items())
         if by_site
-    }
+    ]
+    sites = call.builder.create_dict(
+        (site, _describe_sums(count, sums)) for site, count, sums in parts
+    )
     total = _describe_sums(version.evaluation_count, add_sums(version.site_arrays.values()))
     return api.VersionArrays(
         spec.name, version.number, spec.arrays, spec.evaluation_box_count, total, sites
@@ -99,7 +103,8 @@ def _describe_result(state: ClusterState, task: Task) -> api.TaskResult:
 
 
 def list_results(call: Call) -> api.TaskResultList:
-    return api.TaskResultList([_describe_result(call.state, task) for task in call.list_tasks()])
+    results = (_describe_result(call.state, task) for task in call.iterate_tasks())
+    return api.TaskResultList(call.builder.create_list(results))
 
 
 QUERIES: tuple[Query, ...] = (list_datasets, get_arrays, list_results)

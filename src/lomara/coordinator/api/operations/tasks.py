@@ -21,8 +21,8 @@ from lomara.coordinator.api.withheld_metrics import check_stored_arrays, list_wi
 from lomara.coordinator.cells.task_counts import (
     TaskLoad,
     add_task_counts,
+    iterate_total_loads,
     list_task_counts,
-    list_total_loads,
 )
 from lomara.core.commands import ChangeTask, SetWeight, SplitJob, TaskAction, UpdateTask
 from lomara.core.evaluations.panels import count_panel_boxes
@@ -113,7 +113,8 @@ def list_tasks(call: Call) -> api.TaskList:
         for tenant, weight in state.tenant_weights.items()
         if can_access_tenant(call.identity, tenant)
     }
-    summaries = [_summarize_task(call, task, load) for task, load in list_total_loads(call, tasks)]
+    loads = iterate_total_loads(call, call.iterate_tasks())
+    summaries = call.builder.create_list(_summarize_task(call, task, load) for task, load in loads)
     return api.TaskList(state.time, summaries, tenant_weights)
 
 

@@ -1,6 +1,7 @@
 """Operations on published versions."""
 
 from bisect import bisect_left
+from collections.abc import Iterator
 from operator import attrgetter
 
 from msgspec.structs import replace
@@ -14,7 +15,7 @@ from lomara.core.updates.metrics import compute_means, get_non_finite_counts
 from lomara.protocol import api
 from lomara.protocol.errors import LomaraError
 
-# Bounds the time for which one listing of all tasks' versions occupies the leader.
+# Bounds the work and the size of one listing of all tasks' versions.
 MAX_LISTED_VERSION_COUNT = 20_000
 
 
@@ -153,9 +154,8 @@ def list_versions(call: Call) -> api.VersionList:
 def list_recent_versions(call: Call) -> api.VersionList:
     query, tasks = call.decode_body(api.RecentVersionQuery), call.list_tasks()
     if query.since_time is None:
-        return api.VersionList(
-            call.state.time, [describe_version(x, x.versions[-1]) for x in tasks]
-        )
+        latest_records = (describe_version(x, x.versions[-1]) for x in call.iterate_tasks())
+        return api.VersionList(call.state.time, call.builder.create_list(latest_records))
     limit, bounds, selections = min(query.limit, retention.MAX_VERSION_RECORD_COUNT), [], []
     least_count = 0  # Of the matches. It is known before any archive is loaded.
     for task in tasks:
@@ -165,15 +165,25 @@ def list_recent_versions(call: Call) -> api.VersionList:
             min_number = latest.number
         archives = _select_archives(task, min_number, min_time)
         least_count += max((latest.number - item.last_number for item in archives), default=0)
-        bounds.append((task, min_number, min_time))
+        bounds.append((task, range(min_number, latest.number + 1), min_time))
         selections.append((task, archives))
     _check_listed_count(least_count)
     _require_archives(call, selections)
-    records: list[api.VersionInfo] = []
-    for task, min_number, min_time in bounds:
-        records += _list_records(call, task, min_number, min_time)
-        _check_listed_count(len(records))
+    records = call.builder.create_list(_iterate_records(call, bounds))
     return api.VersionList(call.state.time, records)
+
+
+def _iterate_records(
+    call: Call, bounds: list[tuple[Task, range, float]]
+) -> Iterator[api.VersionInfo]:
+    """`bounds` has each task's version numbers, and their earliest publish_time."""
+    count = 0
+    for listed_task, numbers, min_time in bounds:
+        for task in call.state.find_tasks([(listed_task.spec.name, listed_task.id)]):
+            records = _list_records(call, task, numbers.start, min_time)
+            records = [record for record in records if record.number in numbers]
+            _check_listed_count(count := count + len(records))
+            yield from records
 
 
 def _check_listed_count(count: int) -> None:

@@ -1,0 +1,114 @@
+"""The reports that wait for a frame. Evaluations and large hellos never delay other boxes' reports.
+
+Such a report is *deferred*, and so is every later one of its box until it has been sent, which
+keeps each box's order. The boxes with deferred reports take turns.
+"""
+
+from collections import Counter, OrderedDict, deque
+from typing import NamedTuple
+
+import msgspec
+from msgspec.structs import replace
+
+from lomara.protocol import link
+from lomara.protocol.arrays import compact_arrays
+from lomara.protocol.box import Evaluation
+from lomara.protocol.errors import LomaraError
+
+# The leader applies a frame in one step. A frame exceeds each size by at most one report.
+MAX_REPORTS_PER_FRAME = 2000
+FRAME_BYTES = 64 * 1024
+MAX_DEFERRED_REPORTS_PER_FRAME = 250
+DEFERRED_FRAME_BYTES = 128 * 1024
+MAX_ORDINARY_HELLO_BYTES = 8 * 1024
+# One box's unsent reports. It fits an evaluation with arrays for each of MAX_HELD_COUNT leases.
+MAX_BOX_BYTES = 5 * 2**20
+MAX_QUEUED_BYTES = 256 * 2**20
+
+_encode = msgspec.msgpack.Encoder().encode
+
+
+class _Item(NamedTuple):
+    encoded: bytes
+    source: str  # The box, or for a mean its task. Empty for the worker's own reports.
+    is_bulk: bool
+
+
+class FrameContent(NamedTuple):
+    reports: list[msgspec.Raw]
+    deferred_bytes: int
+
+
+def _create_item(report: link.Report) -> _Item:
+    if isinstance(report, link.BoxSent):
+        message = report.message
+        if isinstance(message, Evaluation) and message.arrays:
+            report = link.BoxSent(replace(message, arrays=compact_arrays(message.arrays)))
+        box = message.lease.rpartition(":")[0]
+        return _Item(_encode(report), box, isinstance(message, Evaluation))
+    encoded = _encode(report)
+    if isinstance(report, link.BoxJoined):
+        return _Item(encoded, report.hello.box, len(encoded) > MAX_ORDINARY_HELLO_BYTES)
+    if isinstance(report, link.BoxLeft):
+        return _Item(encoded, report.box, False)
+    if isinstance(report, link.EvaluationHeld):
+        return _Item(encoded, report.lease.rpartition(":")[0], False)
+    if isinstance(report, link.EvaluationsPooled):
+        return _Item(encoded, f"task {report.task}", True)
+    return _Item(encoded, "", False)
+
+
+class ReportQueue:
+    def __init__(self) -> None:
+        self._items: deque[_Item] = deque()
+        self._deferred: OrderedDict[str, deque[_Item]] = OrderedDict()  # By source.
+        self._source_bytes: Counter[str] = Counter()
+        self._total_bytes = 0
+
+    def has_reports(self, max_deferred_bytes: int) -> bool:
+        """Whether take_reports has anything to do."""
+        return bool(self._items or (self._deferred and max_deferred_bytes > 0))
+
+    def check_space(self, box: str) -> None:
+        """Call before adding a box's evaluation or hello."""
+        if (size := self._source_bytes[box]) > MAX_BOX_BYTES:
+            message = f"{size} bytes of this box's messages are waiting for the leader"
+            raise LomaraError("overloaded", message)
+        if self._total_bytes > MAX_QUEUED_BYTES:
+            message = f"{self._total_bytes} bytes of messages are waiting for the leader"
+            raise LomaraError("overloaded", message)
+
+    def add_report(self, report: link.Report) -> None:
+        self._items.append(item := _create_item(report))
+        self._source_bytes[item.source] += len(item.encoded)
+        self._total_bytes += len(item.encoded)
+
+    def take_reports(self, max_deferred_bytes: int) -> FrameContent:
+        reports: list[msgspec.Raw] = []
+        size = 0
+        while self._items and len(reports) < MAX_REPORTS_PER_FRAME and size < FRAME_BYTES:
+            item = self._items.popleft()
+            if item.is_bulk or item.source in self._deferred:
+                self._deferred.setdefault(item.source, deque()).append(item)
+            else:
+                size += self._take_item(item, reports)
+        size, max_size = 0, min(max_deferred_bytes, DEFERRED_FRAME_BYTES)
+        max_count = len(reports) + MAX_DEFERRED_REPORTS_PER_FRAME
+        while self._deferred and len(reports) < max_count and size < max_size:
+            source, items = self._deferred.popitem(last=False)
+            size += self._take_item(items.popleft(), reports)
+            # The release follows its evaluation at once, so that the box's slot is free.
+            while items and not items[0].is_bulk and len(reports) < max_count and size < max_size:
+                size += self._take_item(items.popleft(), reports)
+            if items:
+                self._deferred[source] = items
+        return FrameContent(reports, size)
+
+    def _take_item(self, item: _Item, reports: list[msgspec.Raw]) -> int:
+        reports.append(msgspec.Raw(item.encoded))
+        size = len(item.encoded)
+        self._total_bytes -= size
+        self._source_bytes[item.source] -= size
+        if not self._source_bytes[item.source]:
+            del self._source_bytes[item.source]
+        return size

@@ -1,0 +1,74 @@
+"""Divides large reads and transfers into steps, between which the event loop serves the log."""
+
+import asyncio
+import time
+from collections.abc import Iterable
+from weakref import WeakValueDictionary
+
+from lomara.coordinator.replication.admission import (
+    MAX_READ_WAIT_SECONDS,
+    Flow,
+    Priority,
+    create_read_timeout_error,
+)
+from lomara.coordinator.replication.driver import Driver
+from lomara.security.identity import Identity
+
+STEP_SECONDS = 0.01  # Real seconds.
+_SHARED_ROLES = ("member", "site_admin", "box", "gateway")  # Their scope is a tenant or a site.
+
+
+def create_flow(priority: Priority, identity: Identity | None) -> Flow:
+    """A tenant's members share one flow, and so do a site's boxes."""
+    if identity is None:
+        return Flow(priority, "callers without an identity")
+    owner = identity.scope if identity.role in _SHARED_ROLES else identity.name
+    return Flow(priority, f"{identity.role} {owner!r}")
+
+
+class LoopPacer:
+    """Runs at most one step in an iteration of the event loop. The flows take turns."""
+
+    def __init__(self, driver: Driver) -> None:
+        self._driver = driver
+        self._lock = asyncio.Lock()
+        self._flow_locks: WeakValueDictionary[Flow, asyncio.Lock] = WeakValueDictionary()
+
+    async def wait_for_step(self, flow: Flow) -> None:
+        """Call before each step of a transfer."""
+        async with self._flow_locks.setdefault(flow, asyncio.Lock()):
+            await self.wait_for_turn(flow)
+
+    async def run_steps(self, flow: Flow, items: Iterable[object]) -> None:
+        """Exhaust `items`. The first step starts at once.
+
+        A flow continues one read at a time, which bounds the memory of partial answers.
+        """
+        iterator = iter(items)
+        if _run_step(iterator):
+            return
+        lock = self._flow_locks.setdefault(flow, asyncio.Lock())
+        try:
+            async with asyncio.timeout(MAX_READ_WAIT_SECONDS):
+                await lock.acquire()
+        except TimeoutError:
+            raise create_read_timeout_error(flow) from None
+        try:
+            await self.wait_for_turn(flow)
+            while not _run_step(iterator):
+                await self.wait_for_turn(flow)
+        finally:
+            lock.release()
+
+    async def wait_for_turn(self, flow: Flow, *, is_started: bool = True) -> None:
+        """On the leader, this is as Term.wait_for_capacity."""
+        async with self._lock:
+            await asyncio.sleep(0)
+        if self._driver.is_leader:
+            await self._driver.get_term().wait_for_capacity(flow, is_started=is_started)
+
+
+def _run_step(items: Iterable[object]) -> bool:
+    """Advance the iterator for STEP_SECONDS, and return whether it is exhausted."""
+    end_time = time.perf_counter() + STEP_SECONDS
+    return all(time.perf_counter() < end_time for _ in items)

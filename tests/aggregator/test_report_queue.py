@@ -1,0 +1,126 @@
+"""The sizes of a worker's frames, and which reports wait for which."""
+
+import asyncio
+import random
+from unittest import mock
+
+import msgspec
+import pytest
+
+from lomara.aggregator.discovery import LinkSettings
+from lomara.aggregator.link import LeaderLink
+from lomara.protocol import link
+from lomara.protocol.box import Capacity, Evaluation, Hello, Release
+from lomara.protocol.errors import LomaraError
+
+VALUES = [index + 0.5 for index in range(4096)]
+MAX_FRAME_BYTES = 256 * 1024
+MAX_UNCOMMITTED_BYTES = 2**20
+
+
+def create_evaluation(lease, values=VALUES):
+    return link.BoxSent(Evaluation(lease, 1, {}, arrays={"scores": values}))
+
+
+class RecordingLink(LeaderLink):
+    """Its leader commits only in commit_frames."""
+
+    has_quorum = True
+
+    def __init__(self):
+        listener = mock.Mock(get_credits=lambda: None)
+        super().__init__(LinkSettings("node", None, None, list), mock.Mock(), listener)
+        self.frames, self.sizes = [], []
+
+    async def send_bytes(self, data):
+        if (frame := msgspec.msgpack.decode(data, type=link.ReportFrame)).reports:
+            self.frames.append(frame)
+            self.sizes.append(len(data))
+
+    async def send_available_frames(self):
+        uncommitted, frame_count = list(self._uncommitted), len(self.frames)
+        sender = asyncio.create_task(self._send_frames(self))
+        await asyncio.sleep(0)
+        sender.cancel()
+        repeated = slice(frame_count, frame_count + len(uncommitted))
+        del self.frames[repeated], self.sizes[repeated]
+
+    async def commit_frames(self):
+        """Return all reports, once none is left."""
+        while self._backlog_count:
+            await self.send_available_frames()
+            self._record_commit(link.OrderFrame("session", 0.0, self.frames[-1].sequence, []))
+        return [report for frame in self.frames for report in frame.reports]
+
+
+async def test_evaluations_are_bounded_in_flight_and_delay_no_other_box():
+    worker = RecordingLink()
+    for index in range(100):
+        worker.send_report(create_evaluation(f"box{index}:1"))
+    await worker.send_available_frames()
+    worker.send_report(release := link.BoxSent(Release("other:1", "uploaded")))
+    await worker.send_available_frames()
+
+    assert worker.frames[-1].reports == [release]
+    assert sum(worker.sizes) < MAX_UNCOMMITTED_BYTES
+    assert len(await worker.commit_frames()) == 101
+    assert max(worker.sizes) < MAX_FRAME_BYTES
+
+
+async def test_one_boxs_evaluations_do_not_delay_anothers():
+    worker = RecordingLink()
+    for _ in range(100):
+        worker.send_report(create_evaluation("faulty:1"))
+    worker.send_report(expected := create_evaluation("other:1"))
+
+    assert (await worker.commit_frames()).index(expected) == 1
+
+
+async def test_reports_of_each_box_keep_their_order():
+    generator, worker = random.Random(0), RecordingLink()
+    capacity = Capacity(1, 4.0, 20.0, 50.0, ("data",), ("trainer",))
+    sent = {f"box{index}": [] for index in range(5)}
+    for number in range(1, 400):
+        box = generator.choice(list(sent))
+        uploaded = [f"{box}:{10**9}"] * generator.choice([0, 1000])
+        report = generator.choice(
+            [
+                create_evaluation(f"{box}:{number}"),
+                link.BoxSent(Release(f"{box}:{number}", "evaluated")),
+                link.EvaluationHeld(f"{box}:{number}"),
+                link.BoxLeft(box, number, 0.0),
+                link.BoxJoined(number, Hello(1, box, "site", capacity, [], uploaded)),
+            ]
+        )
+        sent[box].append(msgspec.msgpack.encode(report))
+        worker.send_report(report)
+
+    received = list(map(msgspec.msgpack.encode, await worker.commit_frames()))
+
+    for expected in sent.values():
+        assert list(filter(set(expected).__contains__, received)) == expected
+    assert max(worker.sizes) < MAX_FRAME_BYTES
+
+
+async def test_counts_are_sent_compactly_and_exactly():
+    worker, report = RecordingLink(), create_evaluation("box:1", [3.0] * 4095 + [2.0**31])
+    worker.send_report(report)
+
+    assert await worker.commit_frames() == [report]
+    assert worker.sizes[0] < 4200
+
+
+async def test_box_with_too_many_unsent_bytes_is_refused_until_they_are_sent():
+    worker = RecordingLink()
+    for _ in range(128):  # One for each lease that a box can hold.
+        worker.check_queue_space("box")
+        worker.send_report(create_evaluation("box:1"))
+    for _ in range(32):
+        worker.send_report(create_evaluation("box:1"))
+
+    with pytest.raises(LomaraError, match="this box's messages") as refusal:
+        worker.check_queue_space("box")
+    assert refusal.value.code == "overloaded"
+    worker.check_queue_space("other")
+    await worker.commit_frames()
+    worker.check_queue_space("box")

@@ -1,0 +1,56 @@
+"""What a box's evaluation adds to the log."""
+
+import pytest
+from msgspec.structs import replace
+from support.evaluations import grant_evaluation
+from support.scenario import WORKER, Scenario
+
+from lomara.core.evaluations.arrays import decode_values
+from lomara.leadership.controller import Controller
+from lomara.leadership.formats import decode_batch, encode_batch
+from lomara.protocol import link
+from lomara.protocol.box import ARRAYS_FEATURE, Evaluation, Hello
+
+UNDECLARED_ARRAYS = {f"array{index}": [0.5] * 4096 for index in range(30)}
+UNDECLARED_SCALARS = {f"task{x}": {f"scalar{y}": 0.5 for y in range(32)} for x in range(63)}
+
+
+@pytest.fixture
+def scenario():
+    scenario = Scenario()
+    capacity = replace(scenario.state.boxes["a"].capacity, features=(ARRAYS_FEATURE,))
+    scenario.report(link.BoxJoined(2, Hello(1, "a", "site", capacity, [], [])))
+    scenario.submit(evaluation_box_count=3, arrays={"scores": (4096,)})
+    scenario.advance(1)
+    return scenario
+
+
+def log_evaluation(scenario, lease, scores):
+    """Return the leader and its batch, after checking that a replica computes the same state."""
+    leader = Controller.load(Controller(scenario.state).save())
+    replica = Controller.load(leader.save())
+    scalars = UNDECLARED_SCALARS | {"task": {"loss": 0.5}}
+    evaluation = Evaluation(lease, 10, scalars, arrays=UNDECLARED_ARRAYS | {"scores": scores})
+    sequence = leader.state.workers[WORKER].last_sequence + 1
+    leader.receive(WORKER, scenario.session, link.ReportFrame(sequence, [link.BoxSent(evaluation)]))
+    batch = encode_batch(leader.take_output()[0])
+    replica.replay(decode_batch(batch))
+    assert replica.state == leader.state
+    assert leader.state.workers[WORKER].last_sequence == sequence
+    return leader, batch
+
+
+@pytest.mark.parametrize("has_training_lease", [False, True])
+def test_evaluation_without_its_lease_is_not_logged(scenario, has_training_lease):
+    lease = scenario.grant("a") if has_training_lease else "a:1"
+    assert len(log_evaluation(scenario, lease, [0.5] * 4096)[1]) < 100
+
+
+@pytest.mark.parametrize(("value", "bytes_per_value"), [(0.5, 9), (1e20, 9), (7.0, 1), (-1.0, 1)])
+def test_only_what_the_lease_asks_for_is_logged(scenario, value, bytes_per_value):
+    leader, batch = log_evaluation(scenario, grant_evaluation(scenario, "a"), [value] * 4096)
+
+    assert len(batch) < 4096 * bytes_per_value + 200
+    version = leader.state.tasks["task"].versions[0]
+    assert version.evaluation_count == 1
+    assert decode_values(version.site_arrays["site"]["scores"]).tolist() == [value] * 4096
