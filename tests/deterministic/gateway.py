@@ -1,12 +1,17 @@
 """A gateway around the production GatewaySumWriter, whose disk and transfers are models."""
 
 import asyncio
+import contextlib
 import math
+import sqlite3
 from dataclasses import dataclass, field
+from functools import partial
 from types import SimpleNamespace
 
 from deterministic.environment import draw_delay
 from deterministic.worker import Worker
+from lomara.agent.sum_confirmation import confirm_sums
+from lomara.agent.sum_ledger import SumLedger
 from lomara.aggregator.statistics import WorkerStatistics
 from lomara.aggregator.tickets import TicketSigner, create_ticket
 from lomara.coordinator.links.gateways import GatewayRights
@@ -15,6 +20,7 @@ from lomara.protocol import link
 from lomara.protocol.box import Resolve
 from lomara.protocol.clock import REAL_TIME_CLOCK
 from lomara.protocol.errors import LomaraError
+from lomara.protocol.sum_members import create_sum_base
 from lomara.security.identity import Identity
 
 SIGNER = TicketSigner(b"secret")
@@ -22,21 +28,36 @@ LAYOUT = SimpleNamespace(header=b"")
 SLOT = SimpleNamespace(size=1000)
 
 
+class MemoryLedger(SumLedger):
+    def __init__(self, content=b""):
+        super().__init__("memory")
+        self.content = content
+
+    @contextlib.contextmanager
+    def _connect(self):
+        with contextlib.closing(sqlite3.connect(":memory:", isolation_level=None)) as database:
+            if self.content:
+                database.deserialize(self.content)
+            yield database
+            self.content = database.serialize()
+
+
 @dataclass
 class Disk:
     """The interface of HeldUpdates."""
 
-    tickets: dict = field(default_factory=dict)  # By lease ID.
+    uploads: dict = field(default_factory=dict)  # By lease ID.
     groups: dict = field(default_factory=dict)  # Lease IDs by sum ID.
+    ledger: MemoryLedger = field(default_factory=MemoryLedger)
 
     def copy(self):
-        return Disk(self.tickets.copy(), self.groups.copy())
+        return Disk(self.uploads.copy(), self.groups.copy(), MemoryLedger(self.ledger.content))
 
     def save_update(self, record, slot):
-        self.tickets[record.lease] = record.upload.ticket
+        self.uploads[record.lease] = record.upload
 
     def delete_update(self, lease_id):
-        self.tickets.pop(lease_id, None)
+        self.uploads.pop(lease_id, None)
 
     def save_members(self, sum_id, lease_ids):
         self.groups[sum_id] = list(lease_ids)
@@ -92,6 +113,7 @@ class Gateway(Worker):
             tasks=SimpleNamespace(start=self._start_task),
             statistics=WorkerStatistics(),
             compute_threads=threads,
+            sum_ledger=machine.disk.ledger,
             central=SimpleNamespace(put_sum=self._put_sum),
         )
         egress_log = SimpleNamespace(record=lambda *arguments, **fields: None)
@@ -100,9 +122,10 @@ class Gateway(Worker):
         self._started_lease_ids = set()
         for lease_ids in machine.disk.groups.values():
             self._sums.groups.fix_members(lease_ids)
-        for ticket in map(SIGNER.decode_ticket, list(machine.disk.tickets.values())):
+        for upload in list(machine.disk.uploads.values()):
+            ticket = SIGNER.decode_ticket(upload.ticket)
             self._sums.expect_restored_update(ticket)
-            self._start_commit(ticket)
+            self._start_commit(ticket, upload.confirms_sum)
 
     def _start_task(self, coroutine):
         """A timer of a crashed process can still fire here."""
@@ -164,12 +187,45 @@ class Gateway(Worker):
     def accept_upload(self, box, terms, order):
         if self.machine.is_up and order.lease not in self._started_lease_ids:
             ticket = create_ticket(terms, order, box.site)
-            self._start_commit(SIGNER.decode_ticket(SIGNER.encode_ticket(ticket)))
+            ticket, confirms_sum = (
+                SIGNER.decode_ticket(SIGNER.encode_ticket(ticket)),
+                not box.may_resend,
+            )
+            self._start_commit(ticket, confirms_sum)
+            if confirms_sum:
+                base = create_sum_base(
+                    ticket.lease,
+                    ticket.tasks,
+                    ticket.task_ids,
+                    ticket.base_version,
+                    ticket.model.digest,
+                )
+                poll = partial(self._poll_sum, box, ticket)
+                self.cluster.start_task(confirm_sums(box.sum_ledger, base, ticket.lease, poll))
 
-    def _start_commit(self, ticket):
+    async def _poll_sum(self, box, ticket, sums):
+        """The box's request, to the process that has this one's address by then."""
+        generator, machine = self.cluster.generator, self.machine
+        await asyncio.sleep(draw_delay(generator))
+        if generator.random() < 0.02:  # The box is paused.
+            await asyncio.sleep(generator.choice((2, 5, 10)))
+        if ticket.lease not in box.uploaded:
+            raise LomaraError("lease_ended", "the update has its answer")
+        gateway = self.cluster.workers[self.info.name]
+        await machine.wait_until_resumed()
+        if not (machine.is_up and machine.can_receive):
+            raise ConnectionError("the request was lost")
+        reply = await gateway._sums.poll_sum(ticket, sums)
+        if not (machine.is_connected() and self.cluster.workers[self.info.name] is gateway):
+            raise ConnectionError("the reply was lost")
+        await asyncio.sleep(draw_delay(generator))
+        return reply
+
+    def _start_commit(self, ticket, confirms_sum):
         async def commit_update():
             update = link.Update(ticket.lease, 3, 3.0, 1.0, {})
-            if answer := await self._sums.commit_update(ticket, LAYOUT, SLOT, "", update):
+            answer = await self._sums.commit_update(ticket, LAYOUT, SLOT, "", update, confirms_sum)
+            if answer:
                 self._send_to_box(ticket.lease, answer)
                 self.cluster.auditor.record_answer(answer)
             self._started_lease_ids.remove(ticket.lease)
@@ -180,7 +236,7 @@ class Gateway(Worker):
     async def _put_sum(self, job, request, total):
         tickets = [SIGNER.decode_ticket(member.ticket) for member in request.members]
         updates = [link.Update(ticket.lease, 3, 3.0, 1.0, {}) for ticket in tickets]
-        self.cluster.record_sent_sum(frozenset(update.lease for update in updates))
+        self.cluster.record_sent_sum(tickets)
         blob = await self._store({update.lease: update.weight for update in updates})
         if self.cluster.generator.random() < 0.1:
             raise LomaraError("unavailable", "the reply was lost")

@@ -1,14 +1,19 @@
-"""A seeded run with gateways: `python -m deterministic.gateway_cluster FIRST_SEED LAST_SEED`."""
+"""A seeded run with gateways: `python -m deterministic.gateway_cluster FIRST_SEED LAST_SEED`.
+
+With POOLED=1 in the environment, every run has a min_sum_size.
+"""
 
 import asyncio
 import contextlib
+import os
 from types import SimpleNamespace
 from unittest import mock
 
 from deterministic.cluster import FAULT_SECONDS, Cluster, run_seeds
 from deterministic.environment import Machine
-from deterministic.gateway import Disk, Gateway
+from deterministic.gateway import Disk, Gateway, MemoryLedger
 from lomara.aggregator import sums
+from lomara.gateway import confirmations
 from lomara.gateway import sums as gateway_sums
 from lomara.gateway.policy import GatewayPolicy
 
@@ -17,19 +22,29 @@ SITE_BOX_COUNT = 4  # The other boxes have no gateway.
 _CLOCK = SimpleNamespace(monotonic=lambda: asyncio.get_running_loop().time())
 
 
+async def _call_in_loop(function, *arguments):
+    return function(*arguments)
+
+
 class GatewayCluster(Cluster):
+    min_sum_sizes = (1, 1, 2)
+
     def __init__(self, seed, has_suspension=False):
         super().__init__(seed, has_suspension)
         generator = self.generator
         self.policy = GatewayPolicy(
-            min_sum_size=generator.choice((1, 1, 2)), hold_seconds=generator.choice((0, 1, 150))
+            min_sum_size=generator.choice(self.min_sum_sizes),
+            hold_seconds=generator.choice((0, 1, 150)),
         )
         self.gateway_machines = [
             Machine(f"gateway{index}", Disk()) for index in range(generator.choice((1, 2)))
         ]
         self.sent_sums = {}  # The members of the last sum that left the site, by lease ID.
+        self.sent_boxes = {}  # Likewise its boxes, by task, base version and box.
+        self.repeated_sum_count = 0  # Of those whose boxes had trained their version before.
         for box in self.boxes[:SITE_BOX_COUNT]:
             box.site, box.may_resend = SITE, self.policy.min_sum_size == 1
+            box.sum_ledger = MemoryLedger()
 
     def list_workers(self, box):
         """A site's boxes prefer its gateways, and with a min_sum_size use nothing else."""
@@ -37,12 +52,21 @@ class GatewayCluster(Cluster):
         others = [worker for worker in self.workers.values() if not worker.info.site]
         return gateways * 6 + others if box.may_resend else gateways
 
-    def record_sent_sum(self, members):
+    def record_sent_sum(self, tickets):
+        members = frozenset(ticket.lease for ticket in tickets)
+        boxes = {lease.partition(":")[0] for lease in members}
+        keys = [(task, tickets[0].base_version, x) for task in tickets[0].tasks for x in boxes]
         if self.policy.min_sum_size > 1:
-            assert len({lease.partition(":")[0] for lease in members}) >= self.policy.min_sum_size
+            assert len(boxes) >= self.policy.min_sum_size
             for lease in members:
                 earlier = self.sent_sums.get(lease, members)
                 assert earlier == members, f"sums {set(earlier)} and {set(members)} overlap"
+            for key in keys:
+                earlier = self.sent_boxes.get(key, boxes)
+                assert earlier == boxes, f"sums {earlier} and {boxes} overlap at {key}"
+            is_retrained = keys[0] in self.sent_boxes and members.isdisjoint(self.sent_sums)
+            self.repeated_sum_count += is_retrained
+        self.sent_boxes |= dict.fromkeys(keys, boxes)
         self.sent_sums |= dict.fromkeys(members, members)
 
     @staticmethod
@@ -53,6 +77,8 @@ class GatewayCluster(Cluster):
                 sums, time=_CLOCK, get_sum_layout=lambda _: SimpleNamespace(size=0)
             ),
             mock.patch.object(gateway_sums, "time", _CLOCK),
+            mock.patch.object(confirmations, "time", _CLOCK),
+            mock.patch.object(asyncio, "to_thread", _call_in_loop),
         ):
             yield
 
@@ -93,5 +119,9 @@ class GatewayCluster(Cluster):
             self.fault_count += 1
 
 
+class PooledGatewayCluster(GatewayCluster):
+    min_sum_sizes = (2, 2, 3)
+
+
 if __name__ == "__main__":
-    run_seeds(GatewayCluster)
+    run_seeds(PooledGatewayCluster if os.environ.get("POOLED") else GatewayCluster)

@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Coroutine
 from dataclasses import dataclass, field
 
 from lomara.agent.lease import Lease
@@ -13,6 +13,7 @@ from lomara.protocol.tasks import RESIDUAL_ENCODINGS
 _RESOLVE_INTERVAL_SECONDS = 2.0  # Real seconds.
 
 AnswerSource = Callable[[], Awaitable[Receipt | Rejection | None]]
+SumConfirmer = Callable[[], Coroutine[None, None, None]]
 
 
 @dataclass(slots=True)
@@ -21,6 +22,7 @@ class _Update:
     grant: Grant | None
     lease: Lease | None
     query_worker: AnswerSource | None = None
+    confirm_sums: SumConfirmer | None = None
     waiter: asyncio.Task[None] | None = None
     removed: asyncio.Event = field(default_factory=asyncio.Event)
 
@@ -51,13 +53,15 @@ class UnansweredUpdates:
         grant: Grant | None,
         lease: Lease | None = None,
         query_worker: AnswerSource | None = None,
+        confirm_sums: SumConfirmer | None = None,
     ) -> None:
         """`lease` is None for an update that an earlier process uploaded.
 
         query_worker then precedes the Resolve, which would abandon an update that awaits its sum.
-        `grant` is None if that process left no readable record of it.
+        `grant` is None if that process left no readable record of it. confirm_sums runs until the
+        answer.
         """
-        self._updates[lease_id] = _Update(close, grant, lease, query_worker)
+        self._updates[lease_id] = _Update(close, grant, lease, query_worker, confirm_sums)
         if self._is_running:
             self._start_waiter(lease_id, lease)
 
@@ -125,7 +129,11 @@ class UnansweredUpdates:
         return update
 
     def _start_waiter(self, lease_id: str, lease: Lease | None) -> None:
-        self._updates[lease_id].waiter = asyncio.create_task(self._wait_for_answer(lease_id, lease))
+        update = self._updates[lease_id]
+        update.waiter = asyncio.create_task(self._wait_for_answer(lease_id, lease))
+        if update.confirm_sums is not None:
+            confirmation = asyncio.create_task(update.confirm_sums())
+            update.waiter.add_done_callback(lambda _: confirmation.cancel())
 
     async def _wait_for_answer(self, lease_id: str, lease: Lease | None) -> None:
         source = lease.wait_for_answer if lease else self._updates[lease_id].query_worker

@@ -8,7 +8,7 @@ from collections import deque
 from collections.abc import Callable
 from functools import partial
 
-from lomara.agent.answers import UnansweredUpdates
+from lomara.agent.answers import SumConfirmer, UnansweredUpdates
 from lomara.agent.capacity import exceeds_capacity, find_refusal
 from lomara.agent.connector import Connector, describe_error
 from lomara.agent.control import ControlConnection, InlineBody, encode_message
@@ -16,6 +16,7 @@ from lomara.agent.lease import Lease, LeaseContext
 from lomara.agent.pacing import Link
 from lomara.agent.queued import QueuedGrants
 from lomara.agent.selection import CONNECTION_ERRORS, MIN_CONNECT_TIMEOUT_SECONDS, WorkerSelector
+from lomara.agent.sum_confirmation import confirm_sums
 from lomara.agent.work import BoxHost, Outcome, RestoredUpload
 from lomara.protocol.box import (
     INLINE_FEATURE,
@@ -43,6 +44,7 @@ from lomara.protocol.clock import ClusterClock
 from lomara.protocol.duplicates import DUPLICATE_NAME_MESSAGE
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.gateways import split_gateway_address
+from lomara.protocol.sum_members import create_sum_base
 from lomara.protocol.uplink import get_max_uplink
 
 logger = logging.getLogger(__name__)
@@ -140,9 +142,21 @@ class Box:
         """Before `run`. No byte of it is sent until the leader has confirmed its lease."""
         if upload.is_sent:
             grant, query_worker = upload.grant, partial(self._recover_answer, upload)
-            self._unanswered.add_update(grant.lease, upload.work.close, grant, None, query_worker)
+            confirmer = self._create_sum_confirmer(grant, upload.address)
+            self._unanswered.add_update(
+                grant.lease, upload.work.close, grant, None, query_worker, confirmer
+            )
         else:
             self._restored[upload.grant.lease] = upload
+
+    def _create_sum_confirmer(self, grant: Grant, address: str) -> SumConfirmer | None:
+        """`address` is that of the worker that may hold the update, or empty."""
+        if (ledger := self._host.sum_ledger) is None or not split_gateway_address(address)[0]:
+            return None
+        tasks, version = [member.task for member in grant.members], grant.base_versions[0]
+        base = create_sum_base(grant.lease, tasks, grant.task_ids, version, grant.model_digest)
+        poll = partial(self.transfers.poll_sum, address, grant.ticket)
+        return partial(confirm_sums, ledger, base, grant.lease, poll)
 
     async def _recover_answer(self, upload: RestoredUpload) -> Receipt | Rejection | None:
         """An inline upload can have ended with its process, before it reached the worker."""
@@ -478,7 +492,8 @@ class Box:
         if not (lease.is_body_sent or lease.is_restored):
             lease.work.close(is_acknowledged=False)
             return
-        self._unanswered.add_update(lease_id, lease.work.close, lease.grant, lease)
+        confirmer = self._create_sum_confirmer(lease.grant, lease.confirmation_address)
+        self._unanswered.add_update(lease_id, lease.work.close, lease.grant, lease, None, confirmer)
 
     def _retain_release(self, release: Release) -> None:
         """The cluster reuses capacity only after its release, so it has every earlier one."""

@@ -112,6 +112,7 @@ class Lease:
         self.cached_download: ModelDownload | None = None  # None: the box has no cache for it.
         self._upload: tuple[Upload, Update, CompletedUpload] | None = None
         self._saved_address = restored.address if restored else ""  # It may have the last byte.
+        self.confirmation_address = self._saved_address  # Its worker may propose a sum.
         self._bulk_address = self._saved_address or grant.bulk_address
         self._resume_address = ""  # A worker that the lease has left, and its upload has not.
         self.phase_seconds: list[float] = []  # Download, training and upload, without suspensions.
@@ -239,9 +240,9 @@ class Lease:
             return None
         context, (request, update, upload) = self._context, self._upload
         resend_update = partial(self._resend_update, request, update)
-        redelivery = Redelivery(
-            context.connected, lambda: self._deadline, self._outages, resend_update
-        )
+        # An extension gives the time for a repetition, which min_sum_size forbids.
+        outages = None if context.has_min_sum_size else self._outages
+        redelivery = Redelivery(context.connected, lambda: self._deadline, outages, resend_update)
         return await redelivery.wait_for_answer(upload)
 
     async def _resend_update(
@@ -473,6 +474,7 @@ class Lease:
             grant.ticket, size, update.digest, update.sample_count, update.scalars, update.affinity
         )
         request.member_sample_counts = update.member_sample_counts
+        request.confirms_sum = context.has_min_sum_size and context.host.sum_ledger is not None
         if grant.work_bounds:
             request.work_fraction = update.work_fraction or 1.0
             self.done_fraction, self.is_work_fixed = update.work_fraction, update.is_work_fixed
@@ -495,6 +497,12 @@ class Lease:
 
         exclusive_address = self._saved_address if context.has_min_sum_size else ""
 
+        def record_address(address: str) -> None:
+            if update.record is not None:
+                update.record.save_address(address)
+            if request.confirms_sum:
+                self.confirmation_address = address
+
         def resume_upload(offset: int) -> None:
             self.is_body_sent |= pacer.moved_bytes >= size  # That attempt's worker may have it.
             pacer.set_offset(offset)
@@ -515,7 +523,7 @@ class Lease:
                     is_earlier_release=self._is_earlier_release,
                     on_failure=partial(self._outages.record_failure, pacer),
                     can_return=self._can_return,
-                    on_body=update.record.save_address if update.record else None,
+                    on_body=record_address,
                     offsets={self._saved_address: size} if self.is_restored else None,
                     exclusive_address=exclusive_address,
                 )

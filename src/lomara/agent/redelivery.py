@@ -28,13 +28,14 @@ class Redelivery:
 
     `connected` is set while the box has a control connection, which implies a leader. get_deadline
     returns the lease's, a time.monotonic() value. resend_update takes the failed worker's address.
+    Without `outages`, the wait does not extend the deadline.
     """
 
     def __init__(
         self,
         connected: asyncio.Event,
         get_deadline: Callable[[], float],
-        outages: OutageTimer,
+        outages: OutageTimer | None,
         resend_update: Callable[[str], Awaitable[CompletedUpload]],
     ) -> None:
         self._connected = connected
@@ -57,7 +58,8 @@ class Redelivery:
         if not upload.is_discarded:
             tasks.append(asyncio.create_task(self._query_until_held(upload)))
         pending = set(tasks)
-        self._outages.record_failure(None, 0.0)
+        if self._outages is not None:
+            self._outages.record_failure(None, 0.0)
         try:
             while pending and (seconds := self._get_deadline() - time.monotonic()) > 0:
                 finished, pending = await asyncio.wait(
@@ -68,7 +70,8 @@ class Redelivery:
                         return held_upload
             return None
         finally:
-            self._outages.stop()
+            if self._outages is not None:
+                self._outages.stop()
             for task in tasks:
                 task.cancel()
 

@@ -4,6 +4,7 @@ from collections.abc import Awaitable, Callable, Collection, Sequence
 from dataclasses import dataclass, field
 from typing import Literal, NamedTuple, Protocol
 
+from lomara.agent.sum_ledger import SumLedger
 from lomara.protocol.arrays import ArrayValues
 from lomara.protocol.box import Grant, LeaseOutcome, Receipt, Rejection, Slices
 from lomara.protocol.clock import REAL_TIME_CLOCK
@@ -131,6 +132,7 @@ class BoxHost:
 
     reports_timings = True  # Whether a Release carries the durations of the lease's phases.
     clock = REAL_TIME_CLOCK  # Of the durations in a grant. The box sets it at each Welcome.
+    sum_ledger: SumLedger | None = None  # None: the box confirms no sums.
 
     def find_refusal(self, grant: Grant) -> str | None:
         """Return the reason for which local policy refuses the grant, or None."""

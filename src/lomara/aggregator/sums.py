@@ -23,11 +23,13 @@ from lomara.protocol.errors import LomaraError
 from lomara.protocol.limits import NormExcess
 from lomara.protocol.link import SumOrigin, SumStored, SumVerdict, Update
 from lomara.protocol.placement import is_reducer_sole_adder
+from lomara.protocol.sum_members import SumMembers
 from lomara.protocol.tensors import Layout
 from lomara.protocol.values import Blob
 from lomara.runtime.concurrency import ByteLimiter, StepRunner
 from lomara.storage.peers import get_transfer_timeout
 from lomara.storage.spool import Slot
+from lomara.transport.messages import SumProposal
 
 logger = logging.getLogger(__name__)
 
@@ -206,15 +208,28 @@ class SumWriter:
         """Return UpdateRejected.comparable_leases. Only a gateway with min_sum_size has any."""
         return ()
 
+    def check_ticket(self, ticket: Ticket) -> None:
+        """Raise LomaraError if no sum of this worker may have an update with these terms."""
+
+    async def poll_sum(self, ticket: Ticket, sums: list[SumMembers]) -> SumProposal:
+        raise LomaraError("invalid", "only a gateway proposes sums")
+
     def forget_expired_leases(self) -> None:
         self._rule.forget_expired(self._context.link.get_cluster_time())
 
     async def commit_update(
-        self, ticket: Ticket, layout: Layout, slot: Slot, digest: str, update: Update
+        self,
+        ticket: Ticket,
+        layout: Layout,
+        slot: Slot,
+        digest: str,
+        update: Update,
+        confirms_sum: bool = False,
     ) -> Receipt | Rejection | None:
         """Return the answer, or None if the update could not be stored. The slot is then free.
 
-        Raises LomaraError if the chunks of a `quantized` update are invalid.
+        Raises LomaraError if the chunks of a `quantized` update are invalid. confirms_sum is as in
+        its Upload, and matters only to a gateway.
         """
         answer = asyncio.get_running_loop().create_future()
         self._members[ticket.lease] = SpooledUpdate(ticket, layout, slot, digest, answer)

@@ -24,6 +24,7 @@ from lomara.transport.messages import (
     GetOffset,
     LeaseRequest,
     Offset,
+    PollSum,
     Query,
     ServerRequest,
     Upload,
@@ -108,6 +109,10 @@ class TransferService:
                 await self._uploads.handle_upload(connection, ticket, request)
             elif isinstance(request, GetOffset):
                 self._send_offset(connection, ticket)
+            elif isinstance(request, PollSum):
+                with send_pending_frames(connection, _QUEUE_PENDING_SECONDS):
+                    proposal = await self._sums.poll_sum(ticket, request.sums)
+                connection.send_header(proposal)
             else:
                 await self._uploads.handle_query(connection, ticket)
         finally:
@@ -121,6 +126,8 @@ class TransferService:
 
     def _check_serving(self, ticket: Ticket, request: LeaseRequest) -> None:
         context = self._context
+        if isinstance(request, PollSum):
+            return  # It needs no leader, and a refusal would make its box count as absent.
         # Only this worker can resume an upload, and it may have a leader again before the deadline.
         if not (isinstance(request, Upload) and self._uploads.is_incomplete(ticket.lease)):
             context.link.check_quorum()

@@ -457,10 +457,11 @@ class UploadReceiver:
         try:
             if layout is None:
                 layout = await self._admit_inline_upload(ticket, request)
+            self._sums.check_ticket(ticket)
             norm = await self._validate_body(upload, request, layout)
             update = create_update(ticket, request, norm)
             answer = await self._sums.commit_update(
-                ticket, layout, upload.slot, upload.digest, update
+                ticket, layout, upload.slot, upload.digest, update, request.confirms_sum
             )
             if answer is None:
                 answer = await asyncio.shield(context.resolver.resolve_lease(ticket.lease))

@@ -41,4 +41,14 @@ def bounds_model_norm(state: ClusterState) -> bool:
 # Sums of sites with min_sum_size.
 
 
+def accepts_incomplete_sums(state: ClusterState) -> bool:
+    """Whether a gateway may report SumIncomplete."""
+    return _has_version_5(state)
+
+
+def has_unextended_gateway_wait(state: ClusterState) -> bool:
+    """Whether the wait for an offline gateway is bounded by the lease's timeout as granted."""
+    return _has_version_5(state)
+
+
 # Reports of boxes, and the bounds on a batch.

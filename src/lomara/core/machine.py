@@ -21,7 +21,7 @@ from lomara.core.jobs.dormancy import is_dormant
 from lomara.core.leases import elastic, queued, slices
 from lomara.core.leases import lifecycle as leases
 from lomara.core.leases.extensions import extend_lease
-from lomara.core.leases.reservations import reserve_members
+from lomara.core.leases.reservations import record_incomplete_sum, reserve_members
 from lomara.core.rounds import direct, publication
 from lomara.core.rounds import sealing as rounds
 from lomara.core.state import Worker
@@ -228,6 +228,8 @@ def apply_report(context: Context, worker: Worker, report: link.Report) -> None:
         case link.ReserveMembers():
             reply = reserve_members(context, worker.info.name, report)
             context.orders[worker.info.name].append(reply)
+        case link.SumIncomplete():
+            record_incomplete_sum(state, report)
         case link.EvaluationsPooled():
             evaluations.commit_mean(context, report)
         case link.EvaluationHeld(lease_id):

@@ -97,6 +97,7 @@ class Lease(Record):
     gpus: int = 0
     work_bounds: WorkBounds | None = None  # None: it is not elastic.
     is_work_changed: bool = False  # Its work_fraction is not that of its grant.
+    missing_boxes: tuple[str, ...] = ()  # Without these, its gateway can send its update in no sum.
 
     def apply_capacity_event(self, event: states.CapacityEvent) -> None:
         try:

@@ -4,6 +4,7 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
+from lomara.agent.sum_ledger import SumLedger
 from lomara.aggregator.access import AccessPolicy
 from lomara.aggregator.context import IngestContext
 from lomara.aggregator.discovery import LinkSettings
@@ -70,6 +71,7 @@ class GatewayContext(IngestContext):
             policy.cache_mb * 1_000_000,
         )
         self.evaluations = HeldEvaluations(policy.min_sum_size)
+        self.sum_ledger = SumLedger(directory.sum_ledger_path)
         self.is_update_held: Callable[[str], bool] = lambda lease_id: False
         self._settings = settings
 

@@ -160,6 +160,9 @@ class GatewayFlushRule(FlushRule):
         is_awaited = any(not deadline.due_time for deadline in self._list_deadlines(ticket))
         return self._has_other_workers and is_awaited and now > ticket.deadline
 
+    def accepts_incomplete_sums(self, ticket: Ticket) -> bool:
+        return any(deadline.accepts_incomplete_sums for deadline in self._list_deadlines(ticket))
+
     def is_abandoned(self, ticket: Ticket, now: float) -> bool:
         return not self._list_deadlines(ticket) or now > ticket.deadline + MAX_HOLD_SECONDS
 

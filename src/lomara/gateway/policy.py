@@ -73,6 +73,10 @@ class GatewayDirectory:
     def model_directory(self) -> Path:
         return self.path / "models"
 
+    @property
+    def sum_ledger_path(self) -> Path:
+        return self.path / "sums" / "ledger.sqlite"
+
     def get_held_directory(self, worker_index: int) -> Path:
         return self.path / "held" / f"worker-{worker_index}"
 

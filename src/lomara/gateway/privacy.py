@@ -1,7 +1,8 @@
 """What min_sum_size enforces, without I/O: which updates form a sum, and pooled scalars.
 
 Two sums that differ in one member reveal that box. So once any byte of a sum may have left the
-site, its members are sent in exactly that sum again or never.
+site, its members are sent in exactly that sum again or never. A box that trains the same version
+again may give the same update, so that rule holds for boxes as well as for leases.
 """
 
 import math
@@ -9,7 +10,9 @@ from collections import defaultdict
 from collections.abc import Callable, Iterable, Sequence
 from functools import partial
 from statistics import median_low
+from typing import NamedTuple
 
+import msgspec
 import numpy as np
 from msgspec.structs import replace
 
@@ -17,6 +20,8 @@ from lomara.protocol.arrays import ArrayShapes, select_declared_arrays
 from lomara.protocol.box import Evaluation
 from lomara.protocol.limits import NormExcess, compute_sample_allowance
 from lomara.protocol.link import MemberWeight, Update
+from lomara.protocol.quantization import Quantization, get_pooled_rate
+from lomara.protocol.sum_members import SumMembers
 from lomara.protocol.tasks import STANDARD_SCALARS
 from lomara.protocol.tensors import compute_digest
 from lomara.protocol.values import (
@@ -36,6 +41,51 @@ def compute_sum_id(lease_ids: Iterable[str]) -> str:
 
 def _count_boxes(lease_ids: Iterable[str]) -> int:
     return len({parse_lease_id(lease_id)[0] for lease_id in lease_ids})
+
+
+def is_too_coarse(quantization: Quantization | None) -> bool:
+    """Whether a sum of updates with these terms would show each of them."""
+    if quantization is None:
+        return False
+    return not quantization.min_bits_per_parameter >= get_pooled_rate(quantization.is_clipped)
+
+
+def describe_members(updates: Sequence[Update], tasks: Sequence[str]) -> SumMembers:
+    """The updates are of distinct boxes."""
+    by_box = {parse_lease_id(update.lease)[0]: update for update in updates}
+    boxes = tuple(sorted(by_box))
+    weights = {task: [float(by_box[x].get_member_weight(task)) for x in boxes] for task in tasks}
+    return SumMembers(boxes, {x: compute_digest(msgspec.json.encode(weights[x])) for x in tasks})
+
+
+def list_superseded_leases(lease_ids: Sequence[str]) -> list[str]:
+    """Return all but the last of each box's leases."""
+    last_sequences = dict(sorted(map(parse_lease_id, lease_ids)))
+    return [x for x in lease_ids if parse_lease_id(x) not in last_sequences.items()]
+
+
+class Repetition(NamedTuple):
+    """The updates of boxes that were in one earlier sum, and may enter only a sum of them all."""
+
+    updates: list[Update]
+    missing_boxes: list[str]
+
+
+def separate_repetitions(
+    updates: Sequence[Update], earlier_sums: Iterable[SumMembers]
+) -> tuple[list[Update], list[Repetition]]:
+    """Return the updates whose boxes are in none of earlier_sums, and the others."""
+    groups: dict[str, tuple[str, ...]] = {}  # By box.
+    for boxes in dict.fromkeys(item.boxes for item in earlier_sums):
+        groups = dict.fromkeys(boxes, boxes) | groups
+    by_group: defaultdict[tuple[str, ...], list[Update]] = defaultdict(list)
+    for update in updates:
+        by_group[groups.get(parse_lease_id(update.lease)[0], ())].append(update)
+    others, repetitions = by_group.pop((), []), []
+    for boxes, group in by_group.items():
+        missing_boxes = set(boxes).difference(parse_lease_id(x.lease)[0] for x in group)
+        repetitions.append(Repetition(group, sorted(missing_boxes)))
+    return others, repetitions
 
 
 class SumGroups:
@@ -148,10 +198,26 @@ def is_norm_comparable(update: Update, excess: NormExcess, max_norm_ratio: float
     return (excess.norm or math.inf) <= max_norm_ratio * update.norm * allowance
 
 
+def _pool_affinities(
+    updates: Sequence[Update], tasks: Sequence[str], min_box_count: int
+) -> list[list[float]] | None:
+    """An entry is 0, as from a box without samples, unless enough boxes trained both its tasks."""
+    reports = [update for update in updates if update.affinity is not None]
+    if len(reports) < min_box_count:
+        return None
+    mean = np.clip(np.array([update.affinity for update in reports]), -1.0, 1.0).mean(axis=0)
+    if tasks:
+        is_trained = np.array([[x.get_member_weight(task) > 0 for task in tasks] for x in reports])
+        mean[is_trained.T.astype(int) @ is_trained < min_box_count] = 0.0
+    affinity: list[list[float]] = mean.tolist()
+    return affinity
+
+
 def pool_updates(
     updates: Sequence[Update],
     min_box_count: int | None = None,
     names: Iterable[str] = STANDARD_SCALARS,
+    tasks: Sequence[str] = (),
     *,
     pools_head_work: bool = False,
 ) -> list[Update]:
@@ -159,7 +225,8 @@ def pool_updates(
 
     Only its sample counts and its markers of non-finite `names` stay its own.
     The cluster's weighted means, and its bound on the sum, are the same as for the true values.
-    A value is omitted unless min_box_count members have it, or by default all.
+    A value is omitted unless min_box_count members have it, or by default all. `tasks` are those of
+    the affinity's rows, or empty if every update has samples of each.
     """
     min_box_count = min_box_count or len(updates)
     norm = _compute_mean_norm(updates)
@@ -168,10 +235,7 @@ def pool_updates(
         updates = _pool_head_work(updates)
     reports = [(x.scalars, x.get_member_weight) for x in updates]
     scalars = _pool_scalars(reports, names, min_box_count)
-    matrices = [update.affinity for update in updates if update.affinity is not None]
-    affinity = None
-    if len(matrices) >= min_box_count:
-        affinity = np.clip(matrices, -1.0, 1.0).mean(axis=0).tolist()
+    affinity = _pool_affinities(updates, tasks, min_box_count)
     return [
         replace(
             update,

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import logging
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 
 import msgspec
 
@@ -12,15 +12,21 @@ from lomara.agent.site.egress import EgressLog
 from lomara.aggregator.commit import Batch, SumCommitter
 from lomara.aggregator.sums import SumDeferredError, SumWriter, UnusableUpdatesError
 from lomara.aggregator.tickets import SumKey, Ticket
+from lomara.gateway.confirmations import SumConfirmations
 from lomara.gateway.context import SUM_MEMORY_SHARE, GatewayContext
 from lomara.gateway.flush import GatewayFlushRule
 from lomara.gateway.privacy import (
+    Repetition,
     SumGroups,
     compute_pooled_norm,
     compute_sum_id,
+    describe_members,
     is_norm_comparable,
+    is_too_coarse,
+    list_superseded_leases,
     omit_rare_heads,
     pool_updates,
+    separate_repetitions,
 )
 from lomara.gateway.quantized_sums import forward_updates, is_forwarding_smaller, round_sum
 from lomara.gateway.update_store import HeldUpdates, UpdateRecord
@@ -29,6 +35,7 @@ from lomara.protocol.box import Receipt, Rejection
 from lomara.protocol.errors import RETRYABLE_CODES, LomaraError
 from lomara.protocol.gateways import MAX_SUM_SIZE
 from lomara.protocol.limits import NormExcess
+from lomara.protocol.sum_members import SumBase, SumMembers, create_sum_base
 from lomara.protocol.tensors import Layout, compute_digest
 from lomara.protocol.values import parse_lease_id
 from lomara.storage.disk_threads import DiskThreads
@@ -38,6 +45,7 @@ from lomara.transport.messages import (
     MAX_SUM_HEADER_BYTES,
     PutSum,
     SumMember,
+    SumProposal,
     Upload,
 )
 
@@ -45,8 +53,11 @@ logger = logging.getLogger(__name__)
 
 _DISK_THREAD_COUNT = 4
 _PROBE_SUM_ID = "probe"
+_PROBE_BASE = SumBase((), 0, 0, "")
 _SLOW_SUM_SECONDS = 10.0  # Real seconds. A slower sum is logged.
 _HEADER_FRACTION = 0.75  # Pooled values can take more digits than a member's own.
+# Real seconds without a request of its box, after which an update past its deadline is dropped.
+_MAX_SILENT_SECONDS = 60.0
 
 _ReservationReply = asyncio.Future[link.MembersReserved]
 
@@ -84,6 +95,7 @@ class CentralSumStore:
                 updates,
                 context.policy.min_sum_size,
                 _list_scalar_names(tickets),
+                tickets[0].tasks,
                 pools_head_work=all(ticket.pools_head_work for ticket in tickets),
             )
         digest = await context.compute_threads.run(compute_digest, total)
@@ -121,6 +133,9 @@ class GatewaySumWriter(SumWriter):
         self.groups = SumGroups(policy.min_sum_size)
         self._min_sum_size = policy.min_sum_size
         self._held = held
+        self._ledger = context.sum_ledger
+        self._confirmations = SumConfirmations()
+        self._incomplete_sums: dict[SumKey, list[link.SumIncomplete]] = {}  # As last reported.
         self.members_error: str | None = None  # Of the last attempt to save a sum's members.
         self._threads = DiskThreads("held", _DISK_THREAD_COUNT)
         self._has_deadlines = asyncio.Event()
@@ -141,8 +156,26 @@ class GatewaySumWriter(SumWriter):
         self._held_lease_ids.discard(lease_id)
         self.withdraw_update(lease_id)
 
+    def check_ticket(self, ticket: Ticket) -> None:
+        if self._min_sum_size > 1 and is_too_coarse(ticket.quantization):
+            raise LomaraError(
+                "conflict",
+                f"lease {ticket.lease} has too few bits a parameter for a sum with "
+                f"min_sum_size={self._min_sum_size}, which would show each of its updates",
+            )
+
+    async def poll_sum(self, ticket: Ticket, sums: list[SumMembers]) -> SumProposal:
+        self._confirmations.record_request(ticket.lease, sums)
+        return await self._confirmations.wait_for_reply(ticket.lease)
+
     async def commit_update(
-        self, ticket: Ticket, layout: Layout, slot: Slot, digest: str, update: link.Update
+        self,
+        ticket: Ticket,
+        layout: Layout,
+        slot: Slot,
+        digest: str,
+        update: link.Update,
+        confirms_sum: bool = False,
     ) -> Receipt | Rejection | None:
         """A cancellation leaves the update on disk for the next process."""
         lease_id = ticket.lease
@@ -151,7 +184,7 @@ class GatewaySumWriter(SumWriter):
             ticket.text, slot.size, digest, update.sample_count, update.scalars, update.affinity
         )
         upload.member_sample_counts = update.member_sample_counts
-        upload.work_fraction = update.work_fraction
+        upload.work_fraction, upload.confirms_sum = update.work_fraction, confirms_sum
         try:
             await self._threads.run(
                 self._held.save_update, UpdateRecord(1, lease_id, upload, layout.header), slot
@@ -159,7 +192,8 @@ class GatewaySumWriter(SumWriter):
         except OSError as error:
             logger.warning("cannot save an update, which a restart would lose: %s", error)
         await self._has_deadlines.wait()
-        with self._index_by_box(lease_id):
+        confirms_sum &= self._min_sum_size > 1
+        with self._index_by_box(lease_id), self._confirmations.track_update(lease_id, confirms_sum):
             answer = await super().commit_update(ticket, layout, slot, digest, update)
         self._held_lease_ids.discard(lease_id)
         with contextlib.suppress(OSError):
@@ -203,7 +237,12 @@ class GatewaySumWriter(SumWriter):
         for lease_id, member in list(self._members.items()):
             # A restart can find only some of the members of a sum that may have left.
             is_complete = self._held_lease_ids.issuperset(self.groups.fixed.get(lease_id, ()))
-            if not is_complete or self._rule.is_abandoned(member.ticket, now):
+            is_silent = self._confirmations.get_silent_seconds(lease_id) > _MAX_SILENT_SECONDS
+            if (
+                not is_complete
+                or (is_silent and now > member.ticket.deadline)
+                or self._rule.is_abandoned(member.ticket, now)
+            ):
                 self.withdraw_update(lease_id)
             else:
                 tickets[member.ticket.sum_key] = member.ticket
@@ -219,6 +258,28 @@ class GatewaySumWriter(SumWriter):
             if (rule.is_closed(ticket) or rule.is_stranded(ticket, now)) and rule.is_full(key):
                 for lease_id in self._committer.list_ungrouped_leases(key):
                     self.withdraw_update(lease_id)
+        if self._min_sum_size > 1:
+            self._incomplete_sums = {
+                key: self._report_incomplete_sums(key)
+                for key, ticket in tickets.items()
+                if self._gateway_rule.accepts_incomplete_sums(ticket)
+            }
+
+    def _report_incomplete_sums(self, key: SumKey) -> list[link.SumIncomplete]:
+        """The leader then leases other boxes in place of these, and names the cause."""
+        waiting = self._committer.list_waiting_updates(key)
+        reports = [
+            link.SumIncomplete(
+                [update.lease for update in item.updates[:MAX_SUM_SIZE]],
+                tuple(item.missing_boxes[: link.MAX_MISSING_BOX_COUNT]),
+            )
+            for item in self._separate_repetitions(waiting)[1]
+            if item.missing_boxes
+        ]
+        for report in reports:
+            if report not in self._incomplete_sums.get(key, ()):
+                self._context.link.send_report(report)
+        return reports
 
     def withdraw_superseded_updates(self, order: link.GrantLeases) -> None:
         """A box has one lease of a job at a time, so its earlier updates are already decided.
@@ -238,6 +299,7 @@ class GatewaySumWriter(SumWriter):
 
     def repeat_reports(self) -> None:
         super().repeat_reports()
+        self._incomplete_sums.clear()
         for report, _ in self._reservations.values():
             self._context.link.send_report(report)
 
@@ -250,7 +312,22 @@ class GatewaySumWriter(SumWriter):
         )
         # Below 2 * min_sum_size - 1, a division could leave too few updates for another sum.
         max_size = min(max(usual_size, 2 * self._min_sum_size - 1), largest_size, MAX_SUM_SIZE)
-        return self.groups.partition(updates, max_size)
+        if self._min_sum_size == 1:
+            return self.groups.partition(updates, max_size)
+        others, repetitions = self._separate_repetitions(updates)
+        complete_groups = [item.updates for item in repetitions if not item.missing_boxes]
+        fixed = [update for update in updates if update.lease in self.groups.fixed]
+        return self.groups.partition(others + fixed, max_size) + complete_groups
+
+    def _separate_repetitions(
+        self, updates: Sequence[link.Update]
+    ) -> tuple[list[link.Update], list[Repetition]]:
+        """Both parts omit the updates whose sum is fixed, or whose box could confirm none."""
+        confirmations = self._confirmations
+        updates = [x for x in updates if x.lease not in self.groups.fixed]
+        earlier_sums = confirmations.list_earlier_sums(update.lease for update in updates)
+        present = [update for update in updates if not confirmations.is_absent(update.lease)]
+        return separate_repetitions(present, earlier_sums)
 
     def _reserve_memory(
         self, size: int, ticket: Ticket
@@ -262,7 +339,10 @@ class GatewaySumWriter(SumWriter):
         return self._limiter.reserve(size, rank=ticket.deadline)
 
     async def _store_sum(self, batch: Batch[SumKey]) -> link.SumStored:
-        await self._reserve_members([update.lease for update in batch.updates])
+        if self._min_sum_size > 1:
+            await self._commit_members(batch.updates)
+        else:
+            await self._reserve_members([update.lease for update in batch.updates])
         rule, ticket = self._gateway_rule, self._members[batch.updates[0].lease].ticket
         batch = Batch(batch.key, omit_rare_heads(batch.updates, ticket.tasks, self._min_sum_size))
         rule.record_send(ticket, self._context.link.get_cluster_time())
@@ -298,40 +378,106 @@ class GatewaySumWriter(SumWriter):
             return await round_sum(self._context, members, total, bits)
         return total
 
-    async def _reserve_members(self, lease_ids: list[str]) -> None:
+    async def _commit_members(self, updates: list[link.Update]) -> None:
+        """Return once the leader, the boxes and the ledger have all recorded the sum's members.
+
+        The boxes follow the leader, which can defer a sum many times.
+        """
+        lease_ids, confirmations = [update.lease for update in updates], self._confirmations
+        if superseded_ids := list_superseded_leases(lease_ids):
+            raise UnusableUpdatesError(superseded_ids, "their boxes have sent later updates")
+        sum_id, ticket = compute_sum_id(lease_ids), self._members[lease_ids[0]].ticket
+        base = create_sum_base(
+            ticket.lease, ticket.tasks, ticket.task_ids, ticket.base_version, ticket.model.digest
+        )
+        members = describe_members(updates, ticket.tasks)
+        with self._detect_disk_error():
+            records = await self._threads.run(self._ledger.list_records, base)
+        if any(record.owner == sum_id for record in records):
+            confirmations.skip_confirmation(lease_ids)
+            await self._reserve_members(lease_ids)
+            return
+        confirmations.set_recorded_sums(lease_ids, [record.members for record in records])
+        if not await confirmations.wait_for_declarations(lease_ids):
+            raise SumDeferredError
+        is_new_group = lease_ids[0] not in self.groups.fixed
+        earlier_sums = confirmations.list_earlier_sums(lease_ids)
+        is_repetition = any(item.boxes == members.boxes for item in earlier_sums)
+        if any(map(members.conflicts_with, earlier_sums)) or len(updates) < self._min_sum_size:
+            if is_new_group and not is_repetition:
+                raise SumDeferredError  # The next partition follows earlier_sums.
+            self._reject_updates(
+                lease_ids,
+                f"its box was in an earlier sum of version {base.version} with other members or "
+                f"weights, or of fewer than min_sum_size={self._min_sum_size} boxes; only that sum "
+                "may be repeated",
+            )
+            raise UnusableUpdatesError(lease_ids, "they conflict with an earlier sum")
+        await self._reserve_members(lease_ids, can_grow=not is_repetition)
+        if not await self._record_sum(lease_ids, base, members):
+            confirmations.withdraw_proposal(lease_ids)
+            if is_new_group:
+                await self._dissolve_group(lease_ids)
+            raise SumDeferredError
+
+    async def _record_sum(self, lease_ids: list[str], base: SumBase, members: SumMembers) -> bool:
+        """After an OSError the ledger may have the sum, so its proposal must stand."""
+        if not await self._confirmations.propose_sum(lease_ids, members):
+            logger.warning("a box has not confirmed the sum of %s", " ".join(lease_ids))
+            return False
+        sum_id = compute_sum_id(lease_ids)
+        with self._detect_disk_error():
+            return await self._threads.run(self._ledger.add_sum, base, members, sum_id)
+
+    def _reject_updates(self, lease_ids: Iterable[str], message: str) -> None:
+        for lease_id in lease_ids:
+            self._context.link.send_report(link.UpdateRejected(lease_id, "conflict", message))
+
+    async def _reserve_members(self, lease_ids: list[str], *, can_grow: bool = True) -> None:
         """No byte leaves before the leader has reserved every member."""
         sum_id, is_private = compute_sum_id(lease_ids), self._min_sum_size > 1
         is_new_group = is_private and lease_ids[0] not in self.groups.fixed
         if is_new_group:
             await self._save_members(sum_id, lease_ids)
             self.groups.fix_members(lease_ids)
-        report = link.ReserveMembers(sum_id, lease_ids, is_private, may_defer=is_new_group)
+        is_exclusive = is_private and not self._confirmations.can_reserve_again(lease_ids)
+        report = link.ReserveMembers(sum_id, lease_ids, is_exclusive, is_new_group and can_grow)
         reply: _ReservationReply = asyncio.get_running_loop().create_future()
         self._reservations[sum_id] = (report, reply)
         self._context.link.send_report(report)
         order = await asyncio.shield(reply)
         if (excluded := order.excluded) or order.is_deferred:
-            if is_new_group:  # Nothing of it was sent, so the others can form another sum.
-                with contextlib.suppress(OSError):  # The next attempt must save its record anyway.
-                    await self._threads.run(self._held.delete_members, sum_id)
-                for lease_id in lease_ids:
-                    del self.groups.fixed[lease_id]
+            if is_new_group:
+                await self._dissolve_group(lease_ids)
             if order.is_deferred:
                 raise SumDeferredError
             raise UnusableUpdatesError(excluded, f"the leader excluded {len(excluded)} updates")
 
-    async def _save_members(self, sum_id: str, lease_ids: list[str]) -> None:
+    async def _dissolve_group(self, lease_ids: list[str]) -> None:
+        """Nothing of its sum was sent, so its members can form another."""
+        with contextlib.suppress(OSError):  # The next attempt must save its record anyway.
+            await self._threads.run(self._held.delete_members, compute_sum_id(lease_ids))
+        for lease_id in lease_ids:
+            del self.groups.fixed[lease_id]
+
+    @contextlib.contextmanager
+    def _detect_disk_error(self) -> Iterator[None]:
         try:
-            await self._threads.run(self._held.save_members, sum_id, lease_ids)
+            yield
         except OSError as error:
             self.members_error = f"cannot save the members of a sum: {error}"
             raise
+
+    async def _save_members(self, sum_id: str, lease_ids: list[str]) -> None:
+        with self._detect_disk_error():
+            await self._threads.run(self._held.save_members, sum_id, lease_ids)
         self.members_error = None
 
     async def probe_disk(self) -> None:
         """After members_error, save an empty record: no further sum may show the recovery."""
         if self.members_error:
             with contextlib.suppress(OSError):
+                await self._threads.run(self._ledger.list_records, _PROBE_BASE)
                 await self._save_members(_PROBE_SUM_ID, [])
                 await self._threads.run(self._held.delete_members, _PROBE_SUM_ID)
 
@@ -350,9 +496,7 @@ class GatewaySumWriter(SumWriter):
         if not remaining:
             await self._threads.run(self._delete_group, members)
         if not is_acknowledged:
-            for other_id in remaining:
-                if self.withdraw_update(other_id):
-                    message = "its sum lost a member, and min_sum_size forbids sending another"
-                    self._context.link.send_report(
-                        link.UpdateRejected(other_id, "conflict", message)
-                    )
+            self._reject_updates(
+                filter(self.withdraw_update, remaining),
+                "its sum lost a member, and min_sum_size forbids sending another",
+            )

@@ -7,6 +7,8 @@ from contextlib import AsyncExitStack
 from functools import partial
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from lomara.agent.connector import Connector
 from lomara.agent.site.egress import EgressLog
 from lomara.aggregator.access import Peer
@@ -14,6 +16,7 @@ from lomara.aggregator.ingest import IngestWorker, ListenSettings
 from lomara.gateway.context import UPLOAD_MEMORY_SHARE, GatewayContext
 from lomara.gateway.evaluations import MeanReporter
 from lomara.gateway.policy import GatewayDirectory, GatewayPolicy
+from lomara.gateway.privacy import is_too_coarse
 from lomara.gateway.reachability import watch_cell, watch_coordinators, watch_workers
 from lomara.gateway.sums import GatewaySumWriter
 from lomara.gateway.update_store import HeldUpdates
@@ -131,15 +134,27 @@ class GatewayWorker(IngestWorker[GatewayContext, GatewaySumWriter]):
                 self._context.tasks.start(self._means.report_mean(order))
             case link.GrantLeases():
                 self._sums.withdraw_superseded_updates(order)
-                super().on_order(order)
+                super().on_order(self._omit_coarse_leases(order))
             case link.Directory():
                 self._sums.set_directory(order)
-                super().on_order(order)
+                super().on_order(self._raise_min_sum_size(order))
             case link.CheckHeldUpdate(lease_id):
                 if not self._context.is_update_held(lease_id):
                     self._context.resolver.resolve_lease(lease_id)
             case _:
                 super().on_order(order)
+
+    def _raise_min_sum_size(self, directory: link.Directory) -> link.Directory:
+        """The boxes learn it from this worker, and must not depend on the leader for it."""
+        site, own_size = self._context.site, self._context.policy.min_sum_size
+        size = max(directory.gateway_sites.get(site, 1), own_size)
+        return replace(directory, gateway_sites=directory.gateway_sites | {site: size})
+
+    def _omit_coarse_leases(self, order: link.GrantLeases) -> link.GrantLeases:
+        """A box encodes by its grant, and check_ticket sees only the ticket."""
+        if self._context.policy.min_sum_size > 1 and is_too_coarse(order.terms.quantization):
+            return replace(order, leases=[lease for lease in order.leases if not lease.train])
+        return order
 
     async def maintain(self) -> None:
         context = self._context

@@ -5,7 +5,8 @@ import math
 import numpy as np
 
 from lomara.core.jobs.demand import is_waiting_for_members
-from lomara.core.state import Job, Task
+from lomara.core.state import ClusterState, Job, Task
+from lomara.core.updates.unacknowledged import list_blocked_leases
 from lomara.leadership.availability import FAILING, count_unavailable_boxes, describe_causes
 from lomara.leadership.feasibility import find_infeasibility
 from lomara.leadership.share_estimation import get_outlook, is_limited_by_failures
@@ -56,7 +57,10 @@ def explain_share(scheduler: Scheduler, task_name: str) -> ShareStatus:
         )
         status.floor_slot_count = max(0.0, ledger.slot_count - count_spare_slots(job)) * fraction
         status.reason = (
-            infeasibility.description if infeasibility else _describe_wait(job, now, status)
+            infeasibility.description
+            if infeasibility
+            else _describe_incomplete_sum(scheduler.state, job.job)
+            or _describe_wait(job, now, status)
         )
         status.failure_streak = job.failure_count if _is_failing(job) else 0
         status.outlook = get_outlook(scheduler, job, status, infeasibility)
@@ -76,6 +80,18 @@ def _add_unavailable_boxes(scheduler: Scheduler, job: JobState, status: ShareSta
 
 def describe_incomplete_family(job: Job) -> str:
     return f"its merge family has {len(job.tasks)} of merge_size={job.spec.merge_size} tasks"
+
+
+def _describe_incomplete_sum(state: ClusterState, job: Job) -> str:
+    """Return an empty string unless updates wait for one, and the open round lacks its minimum."""
+    if job.open_round.minimum_time is not None or not (leases := list_blocked_leases(state, job)):
+        return ""
+    first = leases[0]
+    return (
+        f"updates at site {state.boxes[first.box].site} wait for "
+        f"{', '.join(first.missing_boxes)}: their sum of version {first.base_versions[0]} may have "
+        "left the site before, so min_sum_size allows only a sum of the same boxes"
+    )
 
 
 def _is_round_aborted(job: Job, task: Task) -> bool:

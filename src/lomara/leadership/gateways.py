@@ -10,6 +10,7 @@ from itertools import islice
 
 from msgspec.structs import replace
 
+from lomara.core.compatibility import accepts_incomplete_sums
 from lomara.core.jobs.demand import can_publish, get_open_version
 from lomara.core.rounds.sealing import get_end_time, is_abort_due
 from lomara.core.state import ClusterState, Job
@@ -91,6 +92,9 @@ def _filter_report(
             excess = report.excess and _clamp_excess(report.excess)
             return replace(report, message=report.message[:MAX_REJECTION_LENGTH], excess=excess)
         case link.ReserveMembers():
+            check_leases(*report.leases)
+            return report
+        case link.SumIncomplete() if accepts_incomplete_sums(state):
             check_leases(*report.leases)
             return report
         case link.EvaluationsPooled():
@@ -183,4 +187,5 @@ def _create_deadline(state: ClusterState, job: Job) -> link.RoundDeadline:
         is_final=open_version == spec.max_versions,
         latest_version=task.versions[-1].number,
         is_cancelled=task.status == "cancelled",
+        accepts_incomplete_sums=accepts_incomplete_sums(state),
     )

@@ -42,7 +42,7 @@ from lomara.protocol.tasks import (
     TensorOrders,
     TrainerConfig,
 )
-from lomara.protocol.values import Blob, Digest, FileInfo, FrozenBlob, LeaseId, Record
+from lomara.protocol.values import Blob, Digest, FileInfo, FrozenBlob, LeaseId, Name, Record
 from lomara.protocol.versions import MAX_CLUSTER_VERSION
 from lomara.protocol.work import WorkBounds
 
@@ -200,6 +200,16 @@ class ReserveMembers(Tagged):
     may_defer: bool = False  # The sum can still take further members.
 
 
+MAX_MISSING_BOX_COUNT = 4
+
+
+class SumIncomplete(Tagged):
+    """These held updates may enter only a repetition of an earlier sum, which lacks some boxes."""
+
+    leases: Annotated[list[LeaseId], Meta(max_length=MAX_SUM_SIZE)]
+    missing_boxes: Annotated[tuple[Name, ...], Meta(max_length=MAX_MISSING_BOX_COUNT)]  # The first.
+
+
 class EvaluationHeld(Tagged):
     """A gateway with min_sum_size has the lease's evaluation, and withholds its values."""
 
@@ -314,6 +324,7 @@ Report = (
     | SumStored
     | SumHeld
     | ReserveMembers
+    | SumIncomplete
     | EvaluationHeld
     | EvaluationsPooled
     | UpdateRejected
@@ -503,6 +514,7 @@ class RoundDeadline(Record):
     is_final: bool  # No round follows.
     latest_version: int = 0
     is_cancelled: bool = False  # No lease follows, so an update that is in no sum never will be.
+    accepts_incomplete_sums: bool = False  # A leader of an earlier release has no SumIncomplete.
 
 
 class RoundDeadlines(Tagged):

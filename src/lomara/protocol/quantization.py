@@ -101,6 +101,11 @@ def count_effective_updates(weights: Sequence[float]) -> float:
     return len(weights) ** 2 / math.fsum(x * max(1.0, x / MAX_WEIGHT_RATIO) for x in ratios)
 
 
+def get_pooled_rate(is_clipped: bool) -> float:
+    """A private task's sum is not rounded again, so its members must be finer."""
+    return MAX_BITS_PER_PARAMETER if is_clipped else POOLED_BITS_PER_PARAMETER
+
+
 def create_quantization(
     size: QuantizedSize,
     bits_per_parameter: float,
@@ -111,9 +116,7 @@ def create_quantization(
     is_clipped: bool = False,
 ) -> Quantization:
     """is_pooled: the update goes to a gateway with min_sum_size."""
-    min_rate = 0.0
-    if is_pooled:  # A private task's sum is not rounded again, so its members must be finer.
-        min_rate = MAX_BITS_PER_PARAMETER if is_clipped else POOLED_BITS_PER_PARAMETER
+    min_rate = get_pooled_rate(is_clipped) if is_pooled else 0.0
     max_rate = scale_rate(bits_per_parameter, MAX_WEIGHT_RATIO if mean_weight else 1.0)
     return Quantization(
         bits_per_parameter,

@@ -9,6 +9,7 @@ from lomara.core.jobs.members import count_member_boxes
 from lomara.core.jobs.quantization import count_upload_bytes
 from lomara.core.rounds.sealing import MAX_ROUND_FACTOR, get_end_time
 from lomara.core.state import ClusterState, Job, Lease
+from lomara.core.updates.unacknowledged import list_blocked_leases
 from lomara.protocol.box import Capacity, Release
 from lomara.protocol.patches import estimate_download_bytes
 from lomara.scheduling import policy
@@ -175,6 +176,8 @@ class JobState:
         self.round_seconds = max(spec.round_seconds, self.end_time - self.open_time)
         if now > self.open_time + spec.round_seconds:  # A gateway may hold one for min_sum_size.
             boxes, uploads = job.open_round.boxes, self.uploaded_boxes.items()
+            if uploads and max(state.gateway_sites.values(), default=1) > 1:
+                boxes = boxes | {lease.box for lease in list_blocked_leases(state, job)}
             self.uploaded_boxes = {x: time for x, time in uploads if time > now and x not in boxes}
         is_overdue = self.is_synchronous and now > self.end_time
         self._partner_count = _count_sum_partners(state, job) if is_overdue else 0
@@ -326,5 +329,8 @@ def _count_sum_partners(state: ClusterState, job: Job) -> int:
     Their gateways hold those updates, and drop them unless the rest of a sum arrives in time.
     """
     sizes = {site: size for site, size in state.gateway_sites.items() if size > 1}
-    counts = Counter(state.boxes[name].site for name in job.leases) if sizes else Counter()
+    if not sizes:
+        return 0
+    names = job.leases.keys() - {lease.box for lease in list_blocked_leases(state, job)}
+    counts = Counter(state.boxes[name].site for name in names)
     return sum(size - 1 for site, size in sizes.items() if 0 < counts[site] < size)

@@ -16,12 +16,23 @@ import msgspec
 from lomara.protocol.box import NoAnswer, Receipt, Rejection
 from lomara.protocol.errors import RETRYABLE_CODES, LomaraError
 from lomara.protocol.gateways import split_gateway_address
+from lomara.protocol.sum_members import SumMembers
 from lomara.runtime.backoff import Backoff
 from lomara.security.credentials import describe_tls_error
 from lomara.transport.channels import MAX_TRANSFER_BYTES, Channel, Multiplexer
 from lomara.transport.connection import Connection, Consumer, Pacer
 from lomara.transport.inline import MAX_MESSAGE_BYTES, InlineUpload, encode_inline_header
-from lomara.transport.messages import AnyReply, Body, Continue, Download, Query, Received, Upload
+from lomara.transport.messages import (
+    AnyReply,
+    Body,
+    Continue,
+    Download,
+    PollSum,
+    Query,
+    Received,
+    SumProposal,
+    Upload,
+)
 from lomara.transport.partial_uploads import PartialUploads
 from lomara.transport.pool import ConnectionPool, ConnectLimiter, expect_reply, receive_reply
 from lomara.transport.websocket import WebSocket
@@ -368,8 +379,7 @@ class BoxTransferClient:
             nonlocal body_count, exclusive_address
             if header.member_sample_counts and is_earlier_release(address):
                 header = msgspec.structs.replace(header, member_sample_counts=None)
-            channel = self._open_channel(address, header.size)
-            connection, reply = await self._pool.send_request(address, header, channel)
+            connection, reply = await self._send_upload_header(address, header)
             with self._pool.abort_on_error(connection):
                 if isinstance(reply, Continue):
                     if on_body is not None:
@@ -398,6 +408,25 @@ class BoxTransferClient:
             )
         finally:
             partial_uploads.close()
+
+    async def _send_upload_header(
+        self, address: str, header: Upload
+    ) -> tuple[Connection, AnyReply]:
+        """A gateway of an earlier release refuses confirms_sum, and asks for no confirmation."""
+        try:
+            channel = self._open_channel(address, header.size)
+            return await self._pool.send_request(address, header, channel)
+        except LomaraError as error:
+            if not (header.confirms_sum and error.code == "invalid"):
+                raise
+        header = msgspec.structs.replace(header, confirms_sum=False)
+        return await self._send_upload_header(address, header)
+
+    async def poll_sum(self, address: str, ticket: str, sums: list[SumMembers]) -> SumProposal:
+        channel = self._open_channel(address, 0)
+        connection, reply = await self._pool.send_request(address, PollSum(ticket, sums), channel)
+        with self._pool.use(connection):
+            return expect_reply(reply, SumProposal)
 
     async def query_answer(self, address: str, ticket: str) -> Receipt | Rejection | None:
         """Wait for the answer to a complete upload. Return None if its worker cannot give one."""

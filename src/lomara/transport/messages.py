@@ -13,6 +13,7 @@ from lomara.protocol.errors import ErrorCode
 from lomara.protocol.gateways import MAX_SUM_SIZE
 from lomara.protocol.link import RoundInputs, SumStored
 from lomara.protocol.patches import MAX_PATCH_COUNT
+from lomara.protocol.sum_members import SumMembers
 from lomara.protocol.values import (
     Affinity,
     Blob,
@@ -64,6 +65,7 @@ class Upload(Request, tag="upload", omit_defaults=True):
     answer_on_control: bool = False
     member_sample_counts: MemberSampleCounts | None = None
     work_fraction: PositiveFloat = 1.0  # The local work done. Only for a grant with `work_bounds`.
+    confirms_sum: bool = False  # With min_sum_size: no sum has it before a PollSum confirms that.
 
 
 class Query(Request, tag="query"):
@@ -76,6 +78,13 @@ class GetOffset(Request, tag="get_offset"):
     """Ask whether the lease's upload can resume here. The reply is an Offset."""
 
     ticket: str
+
+
+class PollSum(Request, tag="poll_sum"):
+    """To the gateway that holds the lease's update: declare `sums`, and wait for a SumProposal."""
+
+    ticket: str
+    sums: list[SumMembers]  # Those that the box has recorded for the lease's base version.
 
 
 class SumMember(Struct, forbid_unknown_fields=True, omit_defaults=True, gc=False):
@@ -208,6 +217,13 @@ class SumAccepted(Reply, tag="sum_accepted"):
     report: SumStored
 
 
+class SumProposal(Reply, tag="sum_proposal", omit_defaults=True):
+    """What the box changes in its record, before its next PollSum."""
+
+    members: SumMembers | None = None  # The sum to add, unless it conflicts with another.
+    withdrawn_id: str = ""  # The proposal to delete.
+
+
 class SourceFailed(Reply, tag="source_failed"):
     """A GetRange failed, because the server could not read this worker's subtotal."""
 
@@ -223,7 +239,7 @@ class Failure(Reply, tag="error"):
 
 
 BlobRequest = PutBlob | PutStripedBlob | PutStripe | GetBlob
-LeaseRequest = Download | Upload | Query | GetOffset
+LeaseRequest = Download | Upload | Query | GetOffset | PollSum
 ServerRequest = PutSum | TakeEvaluations | BlobRequest | AddSums | GetRange | PrefetchModel
 AnyRequest = LeaseRequest | ServerRequest
 AnyReply = (
@@ -234,6 +250,7 @@ AnyReply = (
     | Received
     | Stored
     | SumAccepted
+    | SumProposal
     | EvaluationsTaken
     | SourceFailed
     | Failure

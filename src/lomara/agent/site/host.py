@@ -17,6 +17,7 @@ from lomara.agent.site.programs import Programs
 from lomara.agent.site.saved_uploads import load_upload
 from lomara.agent.site.storage import StateDirectory
 from lomara.agent.site.work import TaskHistory, TrainerWork
+from lomara.agent.sum_ledger import SumLedger
 from lomara.agent.work import BoxHost, FrozenTransfer, Outcome, Update, VersionCache, Work
 from lomara.protocol.box import Capacity, Grant, Receipt, Rejection, Slices
 from lomara.protocol.uplink import divide_uplink
@@ -32,6 +33,7 @@ class SiteHost(BoxHost):
     def __init__(self, policy: Policy, state: StateDirectory, egress_log: EgressLog) -> None:
         self.state = state
         self.egress_log = egress_log
+        self.sum_ledger = SumLedger(state.sum_ledger_path)
         self.policy_error: str | None = None  # Why the policy file cannot be applied now.
         self._pool = TrainerPool(state.log_directory)
         self._devices = DeviceAllocator()

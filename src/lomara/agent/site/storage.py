@@ -105,6 +105,7 @@ class StateDirectory:
         self.bundle_directory = path / "bundles"
         self.cache = FileCache(path / "cache")
         self.local_tensor_directory = path / "local-tensors"
+        self.sum_ledger_path = path / "sums" / "ledger.sqlite"
         self._lease_root = path / "leases"
         self.exchange_directory = path / "sandboxes"
         self._residual_root = path / "residuals"
@@ -113,6 +114,7 @@ class StateDirectory:
         self._grants: dict[Path, Grant] = {}  # By the directory of each unclosed lease.
         for directory in (path, self.log_directory, self._lease_root, self._residual_root):
             create_state_directory(directory)
+        create_state_directory(self.sum_ledger_path.parent)
 
     @contextlib.contextmanager
     def lock(self) -> Iterator[None]:
@@ -125,7 +127,7 @@ class StateDirectory:
         """Return what no sandbox may see as a whole."""
         roots = [self._lease_root, self._residual_root, self._tasks.root, self._tasks.record_root]
         roots += [self.bundle_directory, self.exchange_directory, self.log_directory]
-        roots += [self.cache.root, self.local_tensor_directory]
+        roots += [self.cache.root, self.local_tensor_directory, self.sum_ledger_path.parent]
         return [self.identity_directory, *list_log_paths(self.egress_log_path), *roots]
 
     def create_lease_files(self, grant: Grant) -> LeaseFiles:

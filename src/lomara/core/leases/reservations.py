@@ -17,7 +17,13 @@ from lomara.core.state import ClusterState, Lease
 from lomara.core.tasks.usage import record_upload_bytes
 from lomara.core.updates.min_boxes import enforce_min_boxes
 from lomara.core.updates.unacknowledged import is_sum_premature
-from lomara.protocol.link import MembersReserved, ReserveMembers
+from lomara.protocol.link import MembersReserved, ReserveMembers, SumIncomplete
+
+
+def record_incomplete_sum(state: ClusterState, report: SumIncomplete) -> None:
+    for lease_id in report.leases:
+        if (lease := find_lease(state, lease_id)) and lease.train and lease.decision == "open":
+            lease.missing_boxes = report.missing_boxes
 
 
 def reserve_members(context: Context, worker_name: str, report: ReserveMembers) -> MembersReserved:
@@ -34,6 +40,7 @@ def reserve_members(context: Context, worker_name: str, report: ReserveMembers) 
     if len(reservable) == len(leases):
         # Also for a deferred sum: the leases that it waits for must upload to the same worker.
         for lease in reservable.values():
+            lease.missing_boxes = ()
             if lease.upload_worker != worker_name:
                 move_lease(context, lease.id, worker_name)
         members = list(reservable.values())

@@ -1,6 +1,7 @@
 """Commit of updates."""
 
 from lomara.core.blobs import add_blob, discard_blobs, is_referenceable
+from lomara.core.compatibility import has_unextended_gateway_wait
 from lomara.core.context import Context
 from lomara.core.jobs.demand import get_latest_version, get_open_version
 from lomara.core.jobs.members import record_empty_members
@@ -272,7 +273,10 @@ def resolve_update(context: Context, worker_name: str, lease_id: str) -> None:
             not lease.is_interruptible and holder != worker_name and is_gateway_worker(holder)
         )
         # Its box cannot train the task meanwhile, so the wait must not cost more than a new lease.
-        wait_seconds = min(GATEWAY_RESTART_SECONDS, lease.deadline - lease.start_time)
+        timeout_seconds = lease.deadline - lease.start_time
+        if has_unextended_gateway_wait(state):
+            timeout_seconds -= lease.extension_seconds
+        wait_seconds = min(GATEWAY_RESTART_SECONDS, timeout_seconds)
         if may_be_held and holder in state.workers:
             context.orders[holder].append(CheckHeldUpdate(lease_id))
         elif not may_be_held or state.time > lease.deadline + wait_seconds:

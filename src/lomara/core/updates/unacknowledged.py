@@ -20,6 +20,7 @@ def _iterate_deliverable_boxes(
     waiting: defaultdict[tuple[str, int], list[str]] = defaultdict(list)
     for lease in get_job_leases(state, job):
         is_uploaded = lease.train and lease.decision == "open" and not lease.is_interruptible
+        is_uploaded = is_uploaded and not lease.missing_boxes
         if is_uploaded and lease.upload_worker in state.workers and lease.box not in skipped_boxes:
             if lease.sum_id:
                 yield lease.box
@@ -28,6 +29,11 @@ def _iterate_deliverable_boxes(
     for (worker_name, _), box_names in waiting.items():
         if len(box_names) >= state.gateway_sites.get(state.workers[worker_name].info.site, 1):
             yield from box_names
+
+
+def list_blocked_leases(state: ClusterState, job: Job) -> list[Lease]:
+    """Return those whose update waits for the other boxes of an earlier sum."""
+    return [x for x in get_job_leases(state, job) if x.missing_boxes and x.decision == "open"]
 
 
 def _list_missing_counts(state: ClusterState, job: Job, uploaded_boxes: set[str]) -> list[int]:
@@ -89,6 +95,7 @@ def is_sum_premature(
     remote_count = max(0, remote.available_count - remote.uploaded_count) if remote else 0
     if (ample_count := ample_count - remote_count) <= 0:
         return False
+    uploaded.update(x.box for x in list_blocked_leases(state, job))  # They can join no other sum.
     own_count, known_count = 0, remote_count
     is_own_box_online = False
     online_counts: Counter[str] = Counter()  # Of the other sites.
