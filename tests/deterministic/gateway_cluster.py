@@ -13,9 +13,11 @@ from deterministic.cluster import FAULT_SECONDS, Cluster, run_seeds
 from deterministic.environment import Machine
 from deterministic.gateway import Disk, Gateway, MemoryLedger
 from lomara.aggregator import sums
+from lomara.core.commands import UpdateTask
 from lomara.gateway import confirmations
 from lomara.gateway import sums as gateway_sums
 from lomara.gateway.policy import GatewayPolicy
+from lomara.protocol.errors import LomaraError
 
 SITE = "north"
 SITE_BOX_COUNT = 4  # The other boxes have no gateway.
@@ -41,6 +43,7 @@ class GatewayCluster(Cluster):
         ]
         self.sent_sums = {}  # The members of the last sum that left the site, by lease ID.
         self.sent_boxes = {}  # Likewise its boxes, by task, base version and box.
+        self.violations = []  # A gateway would catch an AssertionError, and send its sum again.
         self.repeated_sum_count = 0  # Of those whose boxes had trained their version before.
         for box in self.boxes[:SITE_BOX_COUNT]:
             box.site, box.may_resend = SITE, self.policy.min_sum_size == 1
@@ -57,13 +60,14 @@ class GatewayCluster(Cluster):
         boxes = {lease.partition(":")[0] for lease in members}
         keys = [(task, tickets[0].base_version, x) for task in tickets[0].tasks for x in boxes]
         if self.policy.min_sum_size > 1:
-            assert len(boxes) >= self.policy.min_sum_size
+            if len(boxes) < self.policy.min_sum_size:
+                self.violations.append(f"the sum of {boxes} is too small")
             for lease in members:
-                earlier = self.sent_sums.get(lease, members)
-                assert earlier == members, f"sums {set(earlier)} and {set(members)} overlap"
+                if (earlier := self.sent_sums.get(lease, members)) != members:
+                    self.violations.append(f"sums {set(earlier)} and {set(members)} overlap")
             for key in keys:
-                earlier = self.sent_boxes.get(key, boxes)
-                assert earlier == boxes, f"sums {earlier} and {boxes} overlap at {key}"
+                if (earlier := self.sent_boxes.get(key, boxes)) != boxes:
+                    self.violations.append(f"sums {earlier} and {boxes} overlap at {key}")
             is_retrained = keys[0] in self.sent_boxes and members.isdisjoint(self.sent_sums)
             self.repeated_sum_count += is_retrained
         self.sent_boxes |= dict.fromkeys(keys, boxes)
@@ -83,8 +87,11 @@ class GatewayCluster(Cluster):
             yield
 
     async def run(self):
-        with self.patch_clocks():
-            await super().run()
+        try:
+            with self.patch_clocks():
+                await super().run()
+        finally:
+            assert not self.violations, self.violations[0]
 
     def _start_servers(self):
         super()._start_servers()
@@ -98,12 +105,15 @@ class GatewayCluster(Cluster):
         self.workers[gateway.info.name] = gateway
         self.start_task(gateway.run(), machine.name)
 
+    async def _wait_for_gateway_fault(self, machine, images):
+        for _ in range(self.generator.randint(2, 12)):
+            await asyncio.sleep(0.5)
+            images.append(machine.disk.copy())
+
     async def _inject_gateway_faults(self, machine):
         generator, images = self.generator, []
         while asyncio.get_running_loop().time() < FAULT_SECONDS:
-            for _ in range(generator.randint(2, 12)):
-                await asyncio.sleep(0.5)
-                images.append(machine.disk.copy())
+            await self._wait_for_gateway_fault(machine, images)
             action = generator.choice(("crash", "wipe", "rollback", "pause", "mute", "deafen"))
             if is_stopped := action in ("crash", "wipe", "rollback"):
                 self._cancel_tasks(machine.name)
@@ -120,7 +130,31 @@ class GatewayCluster(Cluster):
 
 
 class PooledGatewayCluster(GatewayCluster):
+    """Its gateways fail, and its tasks change, just after a sum has left."""
+
     min_sum_sizes = (2, 2, 3)
+
+    def __init__(self, seed, has_suspension=False):
+        super().__init__(seed, has_suspension)
+        self._sum_sent = asyncio.Event()
+
+    def record_sent_sum(self, tickets):
+        super().record_sent_sum(tickets)
+        self._sum_sent.set()
+        if asyncio.get_running_loop().time() < FAULT_SECONDS and self.generator.random() < 0.15:
+            patch = {"max_norm_ratio": self.generator.uniform(100, 200)}
+            self.start_task(self._change_task(UpdateTask(tickets[0].tasks[0], patch, None)))
+
+    async def _change_task(self, command):
+        with contextlib.suppress(LomaraError):
+            await self._execute(command)
+
+    async def _wait_for_gateway_fault(self, machine, images):
+        await super()._wait_for_gateway_fault(machine, images)
+        self._sum_sent.clear()
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(3):
+                await self._sum_sent.wait()
 
 
 if __name__ == "__main__":

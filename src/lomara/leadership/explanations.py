@@ -56,11 +56,11 @@ def explain_share(scheduler: Scheduler, task_name: str) -> ShareStatus:
             find_infeasibility(scheduler, job.requirements, fleet) if is_blocked else None
         )
         status.floor_slot_count = max(0.0, ledger.slot_count - count_spare_slots(job)) * fraction
+        status.incomplete_sum = _describe_incomplete_sum(scheduler.state, job.job)
         status.reason = (
             infeasibility.description
             if infeasibility
-            else _describe_incomplete_sum(scheduler.state, job.job)
-            or _describe_wait(job, now, status)
+            else status.incomplete_sum or _describe_wait(job, now, status)
         )
         status.failure_streak = job.failure_count if _is_failing(job) else 0
         status.outlook = get_outlook(scheduler, job, status, infeasibility)

@@ -261,6 +261,7 @@ class ShareStatus(Struct):
     # Boxes with its dataset that do not run it: their number by cause, and the same as text.
     unavailable_box_counts: dict[str, int] = {}
     unavailable_boxes: str = ""
+    incomplete_sum: str = ""  # The boxes for which the updates of a site with min_sum_size wait.
 
 
 class RoundStatus(Struct):

@@ -35,7 +35,7 @@ def _describe_failures(share: ShareStatus) -> str:
 
 
 def _add_causes(description: str, share: ShareStatus) -> str:
-    return "; ".join(filter(None, (description, share.unavailable_boxes)))
+    return "; ".join(filter(None, (description, share.incomplete_sum, share.unavailable_boxes)))
 
 
 def _describe_evaluation_stall(

@@ -47,6 +47,7 @@ def merge_shares(cells: list[CellShare]) -> ShareStatus:
         failure_streak=min(share.failure_streak for share in eligible_shares),
         unavailable_box_counts=sum((Counter(x.unavailable_box_counts) for x in shares), Counter()),
         unavailable_boxes=causes,
+        incomplete_sum=max(share.incomplete_sum for share in shares),
     )
 
 
