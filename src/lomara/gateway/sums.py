@@ -398,9 +398,11 @@ class GatewaySumWriter(SumWriter):
             await self._reserve_members(lease_ids)
             return
         confirmations.set_recorded_sums(lease_ids, [record.members for record in records])
-        if not await confirmations.wait_for_declarations(lease_ids):
-            raise SumDeferredError
         is_new_group = lease_ids[0] not in self.groups.fixed
+        if not await confirmations.wait_for_declarations(lease_ids):
+            if not is_new_group:  # The absent box may have its rejection from another worker.
+                await self._reserve_members(lease_ids)
+            raise SumDeferredError
         earlier_sums = confirmations.list_earlier_sums(lease_ids)
         is_repetition = any(item.boxes == members.boxes for item in earlier_sums)
         if any(map(members.conflicts_with, earlier_sums)) or len(updates) < self._min_sum_size:
