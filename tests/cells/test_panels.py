@@ -8,10 +8,12 @@ from support.evaluations import (
     list_pending,
     run_evaluation_lease,
     send_evaluation,
+    send_release,
 )
 
 from lomara.core import commands
 from lomara.core.evaluations.panels import count_panel_boxes
+from lomara.core.evaluations.pending import list_undecided_numbers
 from lomara.core.tasks.retention import find_best_version
 from lomara.protocol import link
 
@@ -104,3 +106,72 @@ def test_no_mean_mixes_the_results_of_two_settings(cells):
     cells.exchange()
 
     assert get_result(cells.root.state.tasks["task"].versions[0]) == (1.0, 1)
+
+
+def list_undecided(cells):
+    return list_undecided_numbers(cells.root.state, cells.root.state.tasks["task"])
+
+
+def find_member_cell(cells):
+    [cell] = (cell for cell in cells.cells if cell.state.tasks["task"].panel.members)
+    return cell
+
+
+def submit_remote_task(cells, version_count, **keys):
+    """The root trains the versions, and one box of another cell is to evaluate them."""
+    keys |= {"evaluation_sites": ("site1", "site2"), "best_metric": "loss", "retain_versions": 1}
+    cells.submit(evaluation_box_count=1, max_versions=version_count, target_updates=1, **keys)
+    evaluate_pending(cells, lambda cell, number: 9.0)
+    for _ in range(version_count - 1):
+        cells.root.train("a")
+        cells.aggregate()
+    cells.root.train("a")
+    cells.collect_parts()
+    cells.root.report(cells.root.create_aggregation_report())
+
+
+def test_last_version_is_undecided_before_its_cell_has_learned_of_it(cells):
+    submit_remote_task(cells, 1)
+
+    assert (cells.root.state.tasks["task"].status, list_undecided(cells)) == ("finished", [1])
+
+
+def test_replacement_in_another_cell_evaluates_the_backlog(cells):
+    submit_remote_task(cells, 4)
+    cells.exchange()
+    cell = find_member_cell(cells)
+    for box in list(cell.state.boxes):
+        cell.report(link.BoxLeft(box, 1, 0.0))
+    cells.advance(31)
+    for _ in range(3):
+        evaluate_pending(cells, lambda cell, number: abs(number - 2.0))
+
+    task = cells.root.state.tasks["task"]
+    assert [version.evaluation_count for version in task.versions] == [1] * 5
+    assert (find_best_version(task).number, list_undecided(cells)) == (2, [])
+
+
+def test_finished_task_stays_active_in_the_root_while_another_cell_owes_results(cells):
+    """Only an active job gets its parts of max_leases."""
+    submit_remote_task(cells, 3, max_leases=1)
+    cells.exchange()
+    [box] = list_pending(cell := find_member_cell(cells))
+    run_evaluation_lease(cell, box, 1.0)
+    for _ in range(3):
+        cells.advance(10)
+    assert cells.root.state.list_active_jobs() == [cells.root.get_job()]
+
+    evaluate_pending(cells, lambda cell, number: 1.0)
+    cells.advance(10)
+    assert cells.root.state.list_active_jobs() == []
+
+
+def test_task_that_only_evaluates_finishes_with_a_box_without_rows_in_another_cell(cells):
+    cells.submit(evaluation_box_count=9, max_versions=0)
+    cells.advance(1)
+    send_release(cells.first, grant_evaluation(cells.first, "d"), "failed", "evaluate.no_samples")
+    for _ in range(3):
+        evaluate_pending(cells, lambda cell, number: 1.0)
+
+    task = cells.root.state.tasks["task"]
+    assert (task.status, get_result(task.versions[0])) == ("finished", (1.0, 8))

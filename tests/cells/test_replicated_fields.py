@@ -23,7 +23,7 @@ ROOT_FIELDS = {
     "recent_staleness summaries trunk_id is_minimum_raised remote_sums",
     Task: "changes site_metrics splits dominant_box was_paused rankings initial_digest "
     "has_replaced_trunk initial_weight is_released archives parent stop_version "
-    "stopping_start_version",
+    "stopping_start_version evaluation_record",
     Round: "due_time duplicate_count awaited_cells",
 }
 

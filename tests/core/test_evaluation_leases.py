@@ -15,7 +15,7 @@ from support.panels import PanelScenario
 from support.scenario import FAMILY, Scenario
 
 from lomara.core import commands
-from lomara.core.evaluations.pending import MAX_OPEN_VERSION_COUNT
+from lomara.core.evaluations.record import MAX_AWAITED_VERSION_COUNT
 from lomara.core.evaluations.state import MAX_ATTEMPT_COUNT, MAX_FAILURE_COUNT
 from lomara.core.leases.lifecycle import find_lease
 from lomara.leadership.grants import GrantWriter
@@ -111,7 +111,7 @@ def test_backlog_and_its_models_are_bounded(scenario):
     publish_versions(scenario, 30)
 
     expected = list_pending(scenario)["a"]
-    assert (len(expected), expected[0], expected[-1]) == (MAX_OPEN_VERSION_COUNT, 0, 30)
+    assert (len(expected), expected[0], expected[-1]) == (MAX_AWAITED_VERSION_COUNT, 0, 30)
     assert max(second - first for first, second in pairwise(expected)) <= 4
     assert list_pending(scenario) == dict.fromkeys("abc", expected)
     assert [x.number for x in scenario.state.tasks["task"].versions if x.model_id] == expected

@@ -9,7 +9,8 @@ from support.panels import PanelScenario
 from support.scenario import FAMILY, Scenario
 
 from lomara.core import commands
-from lomara.core.evaluations.ranking import MAX_CANDIDATE_COUNT
+from lomara.core.evaluations.pending import list_undecided_numbers
+from lomara.core.evaluations.record import MAX_AWAITED_VERSION_COUNT
 from lomara.core.tasks import retention
 from lomara.protocol import link
 from lomara.protocol.box import PrivacyRules
@@ -134,8 +135,8 @@ def test_cyclic_comparisons_do_not_return_to_a_version_that_has_lost():
     assert ("a0", 2) in scenario.evaluations and scenario.get_best() == 2
 
 
-@pytest.mark.parametrize(("boxes", "expected_candidates"), [("abcd", [1]), ("abc", [1, 0])])
-def test_no_two_means_of_a_version_share_a_box(boxes, expected_candidates):
+@pytest.mark.parametrize("boxes", ["abcd", "abc"])
+def test_no_two_means_of_a_version_share_a_box(boxes):
     site = Site(2, boxes)
     site.submit(evaluation_box_count=2, best_metric="loss", retain_versions=1)
 
@@ -154,7 +155,8 @@ def test_no_two_means_of_a_version_share_a_box(boxes, expected_candidates):
 
     pairs = [(mean.version, x.lease[0]) for mean in site.released_means for x in mean.evaluations]
     assert len(pairs) == len(set(pairs))
-    assert site.task.panel.candidate_numbers == expected_candidates
+    assert retention.find_best_version(site.task).number == 1
+    assert list_undecided_numbers(site.state, site.task) == []
 
 
 def test_each_merged_task_keeps_its_own_panel_and_best_version_through_a_split():
@@ -203,7 +205,7 @@ def test_best_version_is_exact_while_boxes_fail_leave_and_join(seed):
             scenario.losses = [loss + 1000 for loss in scenario.losses]
         scenario.publish_versions(1)
         assert scenario.get_best() == losses.index(min(losses[: version + 1]))
-        assert len(scenario.task.panel.candidate_numbers) <= MAX_CANDIDATE_COUNT
+        assert len(scenario.task.open_evaluations) <= MAX_AWAITED_VERSION_COUNT + 1
 
 
 @pytest.mark.parametrize(

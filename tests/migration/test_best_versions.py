@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 from support.stored_state import get_frozen_state, replay_format_3_log
 
+from lomara.core.cluster.upgrade import raise_cluster_version
 from lomara.core.context import Context
 from lomara.core.evaluations.panels import (
     add_results,
@@ -11,11 +12,14 @@ from lomara.core.evaluations.panels import (
     list_missing_boxes,
     refresh_panel,
 )
+from lomara.core.evaluations.record import list_requested_numbers
+from lomara.core.jobs.demand import refresh_evaluations
 from lomara.core.observer import StateObserver
 from lomara.core.tasks.retention import apply_retention, find_best_version
 from lomara.core.updates.metrics import compute_means
 from lomara.migration.frozen.core.ranking import get_ranking, select_best
 from lomara.protocol.box import Evaluation
+from lomara.protocol.versions import MAX_CLUSTER_VERSION
 
 
 def convert_state(best_mode):
@@ -49,14 +53,16 @@ def test_stored_versions_are_compared_on_new_results_that_no_mean_counts_twice()
     assert (best is not latest, latest.evaluation_count) == (True, 2)
     refresh_panel(context, task, ())
     apply_retention(context, task)
+    raise_cluster_version(context, MAX_CLUSTER_VERSION)
+    assert list_requested_numbers(state, task) == [best.number, latest.number]
 
     for version, loss in ((best, 7.0), (latest, 6.0)):
-        box_names = list_missing_boxes(state, task, version)
+        box_names = list_missing_boxes(state, task, version, is_requested=True)
         assert box_names == ["a", "b", "c"]
         for name in box_names:
             evaluation = Evaluation(f"{name}:1", 10, {"evaluated": {"loss": loss}})
             add_results(state, task, version, create_results(state, task, version, [evaluation]))
-    apply_retention(context, task)
+    refresh_evaluations(context, state.jobs[task.job])
 
     assert (find_best_version(task), latest.evaluation_count) == (latest, 3)
     assert list_means(task)[:-1] == list_means(stored.tasks["evaluated"])[:-1]

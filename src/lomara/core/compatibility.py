@@ -22,6 +22,11 @@ def _has_version_5(state: ClusterState) -> bool:
 # Evaluations and the best version.
 
 
+def has_evaluation_record(state: ClusterState) -> bool:
+    """Whether evaluations follow evaluations/record.py, and not evaluations/version_4."""
+    return _has_version_5(state)
+
+
 # The keys of a task.
 
 

@@ -13,7 +13,9 @@ from lomara.core.cells.outbox import broadcast_setting
 from lomara.core.cluster import requests
 from lomara.core.cluster import restore as history
 from lomara.core.cluster.upgrade import raise_cluster_version
+from lomara.core.compatibility import has_evaluation_record
 from lomara.core.context import Context
+from lomara.core.evaluations import budget
 from lomara.core.evaluations import results as evaluations
 from lomara.core.jobs import composition as jobs
 from lomara.core.jobs import demand
@@ -24,7 +26,7 @@ from lomara.core.leases.extensions import extend_lease
 from lomara.core.leases.reservations import record_incomplete_sum, reserve_members
 from lomara.core.rounds import direct, publication
 from lomara.core.rounds import sealing as rounds
-from lomara.core.state import Worker
+from lomara.core.state import Job, Worker
 from lomara.core.tasks import administration as tasks
 from lomara.core.tasks import (
     archives,
@@ -70,16 +72,21 @@ def apply_command(context: Context, command: commands.Command) -> None:
             blobs.advance_horizon(state, max_blob_horizon)
             if state.site_moves:
                 moves.export_drained_sites(context)
+            due_jobs = []
             for job in state.list_active_jobs():
                 rounds.advance_round(context, job)
                 if job.queued_leases:
                     queued.revoke_unstartable_leases(context, job)
                 review_time = job.evaluation_review_time
                 if review_time is not None and review_time <= state.time:
-                    demand.refresh_evaluations(context, job)
-                    early_stopping.stop_if_not_improving(context, job)
+                    if has_evaluation_record(state):
+                        due_jobs.append(job)
+                    else:
+                        _review_job(context, job)
                 if job.demand == "none" and is_dormant(state, job):
                     state.dormant_jobs.add(job.name)
+            for job in budget.iterate_due_jobs(state, due_jobs):
+                _review_job(context, job)
         case commands.StartEpoch(epoch, leader):
             state.epoch, state.leader = epoch, leader
             membership.add_root_peer(state)
@@ -189,6 +196,11 @@ def apply_command(context: Context, command: commands.Command) -> None:
             assert_never(command)
     if state.peers:
         send_changes(context)
+
+
+def _review_job(context: Context, job: Job) -> None:
+    demand.refresh_evaluations(context, job, may_postpone=False)
+    early_stopping.stop_if_not_improving(context, job)
 
 
 def _review_queued_leases(context: Context, task_name: str) -> None:

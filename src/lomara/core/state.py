@@ -15,6 +15,7 @@ from lomara.core.evaluations.state import (
     EvaluationRetry,
     OpenEvaluation,
     PanelPart,
+    PanelProgress,
     PanelSupply,
     PendingEvaluation,
     ReservedMean,
@@ -390,7 +391,7 @@ class Job(Struct):
 
 
 class BoxResult(Record):
-    """One box's evaluation of a version."""
+    """One box's evaluation of a version. Its weight is 0 if the box has no rows."""
 
     weight: float
     scalars: dict[str, float]
@@ -411,13 +412,17 @@ class Panel(Struct):
     selection_time: float = 0.0
     box_count: int = 0
     fleet_size: int = 0
-    candidate_numbers: list[int] = []  # The best version, and then those that may prove better.
+    # In the root: the best version by the results so far. In another cell: the requested versions.
+    candidate_numbers: list[int] = []
     has_changed: bool = False  # A member or a result, since candidate_numbers was computed.
     supply: PanelSupply | None = None  # When `members` was selected.
     # With several cells, the fields above describe this cell's members.
     quotas: dict[int, int] = {}  # By cell: its part of evaluation_box_count.
     parts: dict[int, PanelPart] = {}  # In the root: by other cell.
     sent_part: PanelPart | None = None  # In another cell.
+    sent_progress: PanelProgress | None = None  # Likewise.
+    outage_times: dict[str, float] = {}  # By member: since when it is offline or failing.
+    proven_members: dict[str, None] = {}  # Those that have answered a lease.
 
     def list_all_members(self) -> dict[str, str]:
         """Return the site of each member, in the root of all cells."""
@@ -459,10 +464,10 @@ class Version(Struct):
     is_model_lost: bool = False  # A recovery deleted it, and continued from a later version.
     publish_wall_time: float | None = None
     site_evaluations: dict[str, SiteMeans] = {}  # Deleted with the model.
-    results: dict[str, BoxResult] = {}  # By box. Deleted with the model, or earlier: ranking.py.
+    results: dict[str, BoxResult] = {}  # By box. Deleted with the model, or earlier.
     has_deleted_results: bool = False  # `evaluation` has boxes that `results` does not list.
     site_metrics: dict[str, SiteMeans] = {}  # The parts of `metrics`. Deleted likewise.
-    lost_rankings: tuple["Ranking", ...] = ()  # Those by which another version has proved better.
+    lost_rankings: tuple["Ranking", ...] = ()  # Of cluster version 4.
     has_earlier_evaluations: bool = False  # Counted or pending when the settings changed.
     # Of the boxes in `evaluation`, by site and then name. Deleted with the model.
     site_arrays: dict[str, dict[str, ArraySum]] = {}
@@ -495,6 +500,37 @@ class Ranking(Struct, frozen=True):
     def get_mean(self, version: Version) -> Mean:
         means = version.evaluation if self.uses_evaluation else version.metrics
         return means.get(self.metric) or Mean()
+
+    def is_measured(self, version: Version) -> bool:
+        """Whether some box has reported the metric, finite or not."""
+        mean = self.get_mean(version)
+        return bool(mean.weight or mean.non_finite_count)
+
+
+class Standing(Record):
+    ranking: Ranking
+    best_number: int | None  # Of the decided versions.
+
+
+class EvaluationRecord(Struct):
+    """The root's record of the versions that are owed results: see evaluations/record.py."""
+
+    last_number: int = -1  # Of the versions that have entered it.
+    awaited_numbers: list[int] = []  # In order.
+    skipped_numbers: list[int] = []  # The latest ones that were not compared with the best.
+    ranking: Ranking | None = None  # The present one.
+    standings: list[Standing] = []  # For `ranking`, and for each of the task's `rankings`.
+    progress: dict[int, PanelProgress] = {}  # By other cell.
+    min_revision: int = 0  # A cell's progress with an earlier revision is outdated.
+    # These count the members of all cells at the last review.
+    required_count: int | None = None  # The results that complete a version. None: a full panel's.
+    available_count: int = 0
+    expected_count: int = 0  # The members before shortage_time.
+    shortage_time: float | None = None  # Since when it has fewer, or most are offline.
+    # The remaining fields are those of a task that only evaluates.
+    excluded_count: int = 0  # The boxes without rows, and PanelProgress.withheld_count.
+    is_exhausted: bool = False  # No member owes a result.
+    common_scalars: list[str] | None = None  # Those that the lease of every result declared.
 
 
 class Task(Struct):
@@ -531,6 +567,7 @@ class Task(Struct):
     parent: Parent | None = None
     stop_version: int | None = None  # Its last version, once early stopping has decided that.
     stopping_start_version: int = 0  # Early stopping counts only the versions after this one.
+    evaluation_record: EvaluationRecord = field(default_factory=EvaluationRecord)
 
     @property
     def has_ended(self) -> bool:
@@ -658,6 +695,7 @@ class ClusterState(Struct):
     recovered_positions: list[tuple[int, float]] | None = []
     restored_user_names: list[str] = []  # At the last restore, which lost later audit entries.
     frozen_blob_ids: dict[str, str] = {}  # By get_frozen_key, while a task has that key.
+    review_debt_time: float = 0.0  # When the bucket of evaluations/budget.py is full again.
     cell: int = ROOT_CELL
     peers: dict[int, Peer] = {}  # By cell.
     active_cells: tuple[int, ...] = ()  # In the root: the other cells that have had a site.

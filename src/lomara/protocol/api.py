@@ -398,8 +398,9 @@ class TaskDetail(TaskSummary):
     best_version: int | None = None
     parent: Parent | None = None
     stop_version: int | None = None  # Where early_stopping_versions has ended it, or is about to.
-    is_evaluating: bool = False  # Some version awaits a box that has not failed repeatedly.
+    is_evaluating: bool = False  # Some version is owed a result.
     undecided_versions: list[int] = []  # Retained, because they may yet prove better.
+    skipped_versions: list[int] = []  # The latest 1,000 that were not compared with the best.
     panel_site_counts: dict[str, int] = {}  # The boxes that evaluate its versions, by site.
     privacy: PrivacyStatus | None = None
     splits: list[Split] = []

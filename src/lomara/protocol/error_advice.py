@@ -51,6 +51,8 @@ def list_error_advice(
         "no_evaluation": "the trainer has no `evaluate`, or it returns no scalar that the task "
         "and the site's policy allow; correct that, or set evaluation_box_count=0",
         "timeout": "`evaluate` outlasted its lease; if it does not hang, raise round_seconds",
+        "lost": "the box went offline or its agent restarted during the lease; if that repeats, "
+        "check whether `evaluate` exhausts the box's memory",
         "no_mean": "a site's gateways did not deliver their mean of evaluations; they must "
         "reach each other's bulk ports",
     }

@@ -6,7 +6,9 @@ from lomara.core.blobs import get_blob
 from lomara.core.cells.messages import JobDefinition, JobsChanged, TaskDefinition, VersionDefinition
 from lomara.core.cells.outbox import send_message
 from lomara.core.cells.state import Medians
-from lomara.core.evaluations.ranking import is_open
+from lomara.core.compatibility import has_evaluation_record
+from lomara.core.evaluations.record import list_requested_numbers
+from lomara.core.evaluations.version_4.ranking import is_open
 from lomara.core.jobs.demand import get_latest_version
 from lomara.core.jobs.families import is_withheld
 from lomara.core.jobs.inputs import find_unreadable_inputs
@@ -27,10 +29,12 @@ def send_definitions(
     send_message(state, state.active_cells, JobsChanged(definitions, deleted_tasks), blob_ids)
 
 
-def _define_version(task: Task, version: Version) -> VersionDefinition:
-    is_evaluated = task.panel.parts and (
-        version.number in task.panel.candidate_numbers or is_open(task, version)
-    )
+def _define_version(
+    state: ClusterState, task: Task, version: Version, requested_numbers: list[int]
+) -> VersionDefinition:
+    is_evaluated = version.number in requested_numbers
+    if task.panel.parts and not has_evaluation_record(state):
+        is_evaluated |= is_open(task, version)
     model_id = version.model_id if is_evaluated else None
     return VersionDefinition(version.number, model_id, version.has_deleted_results)
 
@@ -38,6 +42,10 @@ def _define_version(task: Task, version: Version) -> VersionDefinition:
 def _define_task(state: ClusterState, task: Task) -> TaskDefinition:
     model_id = task.versions[-1].model_id
     assert model_id is not None
+    numbers = task.panel.candidate_numbers if task.panel.parts else []
+    if has_evaluation_record(state):
+        numbers = list_requested_numbers(state, task)
+    earlier_versions = (version for version in list_versions(task)[:-1] if version.model_id)
     return TaskDefinition(
         id=task.id,
         spec=task.spec,
@@ -46,10 +54,10 @@ def _define_task(state: ClusterState, task: Task) -> TaskDefinition:
         submit_time=task.submit_time,
         pending_changes=task.pending_changes,
         model_id=model_id,
-        earlier_versions=[_define_version(task, x) for x in list_versions(task)[:-1] if x.model_id],
+        earlier_versions=[_define_version(state, task, x, numbers) for x in earlier_versions],
         panel_revision=task.panel.revision,
         panel_quotas=task.panel.quotas,
-        candidate_numbers=task.panel.candidate_numbers if task.panel.parts else [],
+        candidate_numbers=numbers,
         frozen_id=get_frozen_blob_id(state, task),
     )
 

@@ -29,6 +29,8 @@ def apply_messages(
                 parts.add_part(context, command.peer, message)
             case messages.PanelChanged():
                 results.set_panel_part(context, command.peer, message)
+            case messages.PanelReviewed():
+                results.set_panel_progress(context, command.peer, message)
             case messages.ResultsCommitted():
                 results.add_remote_results(context, message)
             case messages.BlobsReleased():

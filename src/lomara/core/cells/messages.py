@@ -13,7 +13,7 @@ from lomara.core.commands import (
     SetSiteRules,
     SetWeight,
 )
-from lomara.core.evaluations.state import ArraySum, PanelPart, ReservedMean
+from lomara.core.evaluations.state import ArraySum, PanelPart, PanelProgress, ReservedMean
 from lomara.core.state import (
     Box,
     BoxResult,
@@ -82,7 +82,7 @@ class TaskDefinition(Record):
     earlier_versions: list[VersionDefinition]
     panel_revision: int
     panel_quotas: dict[int, int]
-    candidate_numbers: list[int]
+    candidate_numbers: list[int]  # The versions that every member is to evaluate.
     frozen_id: str | None = None  # The blob of its frozen tensors.
 
 
@@ -158,6 +158,14 @@ class PanelChanged(Tagged):
     part: PanelPart
 
 
+class PanelReviewed(Tagged):
+    """It replaces PanelChanged from cluster version 5."""
+
+    task: TaskKey
+    progress: PanelProgress
+    part: PanelPart | None  # None if it is unchanged.
+
+
 class ResultsCommitted(Tagged):
     """One box's evaluation of a version, or a min_sum_size mean."""
 
@@ -212,6 +220,7 @@ Message = (
     | MediansChanged
     | RoundPart
     | PanelChanged
+    | PanelReviewed
     | ResultsCommitted
     | BlobsReleased
 )

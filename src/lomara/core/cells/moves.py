@@ -19,9 +19,10 @@ from lomara.core.cells.messages import (
 from lomara.core.cells.outbox import broadcast_setting, send_message, send_to_root
 from lomara.core.cells.state import SiteMove
 from lomara.core.context import Context
+from lomara.core.evaluations.comparison import is_empty_result
 from lomara.core.jobs.demand import refresh_evaluations
 from lomara.core.leases.lifecycle import release_lease
-from lomara.core.state import Box, ClusterState, Task, Version
+from lomara.core.state import Box, BoxResult, ClusterState, Task, Version
 from lomara.core.tasks.retention import list_versions
 from lomara.protocol.box import Release
 from lomara.protocol.link import DisconnectBox
@@ -109,8 +110,12 @@ def _export_task(state: ClusterState, task: Task, box_names: set[str]) -> MovedT
             version.reserved_means = [x for x in version.reserved_means if x not in means]
         if not state.is_root:
             version.results = {x: y for x, y in version.results.items() if x not in results}
-            version.evaluation_count = max(0, version.evaluation_count - len(results))
+            version.evaluation_count = max(0, version.evaluation_count - _count_results(results))
     return moved
+
+
+def _count_results(results: dict[str, BoxResult]) -> int:
+    return sum(not is_empty_result(result) for result in results.values())
 
 
 def deliver_site(context: Context, message: SiteExported) -> None:
@@ -156,4 +161,4 @@ def _import_results(state: ClusterState, task: Task, moved: MovedResults) -> Non
     ]
     if not state.is_root:  # The root has every result.
         version.results |= moved.results
-        version.evaluation_count += len(moved.results)
+        version.evaluation_count += _count_results(moved.results)

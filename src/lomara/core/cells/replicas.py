@@ -13,6 +13,7 @@ from lomara.core.cells.counts import DELAY_TOLERANCE_SECONDS, set_medians
 from lomara.core.cells.messages import JobDefinition, JobsChanged, TaskDefinition
 from lomara.core.cells.state import Reopening
 from lomara.core.context import Context
+from lomara.core.evaluations.pending import close_evaluation
 from lomara.core.jobs.composition import create_child, create_job, list_scalars, remove_job
 from lomara.core.jobs.demand import get_latest_version, refresh_demand
 from lomara.core.jobs.patches import drop_patches
@@ -226,7 +227,7 @@ def _copy_panel(context: Context, task: Task, definition: TaskDefinition) -> Non
             task.kept_versions.append(version)
     for version in previous.values():
         release_blob(context, version.model_id)
-        task.open_evaluations.pop(version.number, None)
+        close_evaluation(state, task, version.number)
 
 
 def _is_spec_changed(previous: TaskSpec, task: Task) -> bool:

@@ -7,10 +7,13 @@ root can still receive messages that a cell sent under the earlier rules.
 from collections.abc import Callable
 
 from lomara.core.context import Context
+from lomara.core.evaluations.version_4.conversion import convert_evaluations
 
 # By the version that each converts to. They run in order, after cluster_version has that value.
 _CONVERSIONS: dict[int, list[Callable[[Context], None]]] = {
-    5: [],
+    5: [
+        convert_evaluations,
+    ],
 }
 
 

@@ -5,7 +5,7 @@ from collections.abc import Collection, Mapping
 from typing import NamedTuple
 
 from lomara.core.state import BoxResult, Ranking, Version
-from lomara.core.updates.metrics import compute_means, has_scalar
+from lomara.core.updates.metrics import compute_means, has_scalar, is_non_finite
 
 Results = Mapping[str, BoxResult]
 
@@ -21,6 +21,15 @@ class Difference(NamedTuple):
 
 
 NO_DIFFERENCE = Difference()
+
+
+def is_empty_result(result: BoxResult) -> bool:
+    """Whether the box has no rows. A result that format 3 stored has a negative revision."""
+    return result.weight == 0 and result.revision >= 0
+
+
+def has_only_means(version: Version) -> bool:
+    return not any(result.scalars for result in version.results.values())
 
 
 def list_common_names(first: Results, second: Results, metric: str) -> list[str]:
@@ -66,6 +75,28 @@ def compare_means(first: Version, second: Version, ranking: Ranking) -> Differen
     return Difference(mean.non_finite_count - other.non_finite_count, score)
 
 
+def compare_evaluations(first: Version, second: Version, ranking: Ranking) -> Difference:
+    """Compare on the paired boxes, or else on the common ones, or else by the means.
+
+    A site with min_sum_size evaluates no version twice, so some versions can never be paired.
+    """
+    results, others, metric = first.results, second.results, ranking.metric
+    names = list_paired_names(results, others, metric) or list_common_names(results, others, metric)
+    # A non-finite value can leave its mean too few boxes, so that none of them is paired.
+    non_finite_count = sum(
+        is_non_finite(result.scalars, metric) - is_non_finite(other.scalars, metric)
+        for name, result in results.items()
+        if (other := others.get(name))
+        and (result.pool or other.pool)
+        and all(x.pool or has_scalar(x.scalars, metric) for x in (result, other))
+    )
+    if not names:
+        return compare_means(first, second, ranking)
+    unpooled = [name for name in names if not (results[name].pool or others[name].pool)]
+    non_finite_count += compare_results(results, others, unpooled, ranking).non_finite_count
+    return Difference(non_finite_count, compare_results(results, others, names, ranking).score)
+
+
 def _get_site_results(version: Version, metric: str) -> Results:
     """The boxes whose site permits no mean of its own form one more site, with an empty name."""
     results, mean = {}, version.metrics[metric]
@@ -87,3 +118,32 @@ def compare_training(first: Version, second: Version, ranking: Ranking) -> Diffe
     if sites := list_common_names(results, others, ranking.metric):
         return difference._replace(score=compare_results(results, others, sites, ranking).score)
     return difference
+
+
+def _count_site_reports(version: Version, metric: str) -> dict[str, tuple[int, int]]:
+    """Return each site's numbers of reports and of non-finite ones, as in _get_site_results."""
+    counts = {
+        site: (item.report_count, item.means[metric].non_finite_count)
+        for site, item in version.site_metrics.items()
+        if metric in item.means
+    }
+    report_count = version.update_count - sum(x.report_count for x in version.site_metrics.values())
+    non_finite_count = version.metrics[metric].non_finite_count
+    non_finite_count -= sum(count for _, count in counts.values())
+    if report_count > 0:
+        counts[""] = report_count, non_finite_count
+    return counts
+
+
+def compare_site_training(first: Version, second: Version, ranking: Ranking) -> Difference:
+    """Like compare_training, without the non-finite values of boxes that one round may lack."""
+    difference = compare_training(first, second, ranking)
+    counts, others = (_count_site_reports(version, ranking.metric) for version in (first, second))
+    if not (sites := counts.keys() & others.keys()):
+        return difference
+    non_finite_count = 0
+    for site in sites:
+        added_count, excess_count = (x - y for x, y in zip(counts[site], others[site], strict=True))
+        non_finite_count += max(0, excess_count - max(0, added_count))
+        non_finite_count -= max(0, -excess_count - max(0, -added_count))
+    return difference._replace(non_finite_count=non_finite_count)

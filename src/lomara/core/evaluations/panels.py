@@ -4,15 +4,19 @@ from collections import Counter
 from collections.abc import Collection
 
 from lomara.core.cells.messages import ResultsCommitted
+from lomara.core.cells.outbox import send_to_root
+from lomara.core.compatibility import has_evaluation_record
 from lomara.core.context import Context
 from lomara.core.evaluations.arrays import UNNAMED_SITE, add_sums, create_sums
+from lomara.core.evaluations.comparison import is_empty_result
+from lomara.core.evaluations.retries import get_max_replacement_count
 from lomara.core.evaluations.strata import (
     find_evaluators,
     get_panel_size,
     list_unavailable_members,
     select_members,
 )
-from lomara.core.state import BoxResult, ClusterState, Panel, Task, Version
+from lomara.core.state import Box, BoxResult, ClusterState, Panel, Task, Version
 from lomara.core.tasks.error_counts import record_error
 from lomara.core.updates.metrics import (
     add_scalars,
@@ -25,6 +29,7 @@ from lomara.core.updates.metrics import (
 )
 from lomara.protocol.box import Evaluation
 from lomara.protocol.gateways import MAX_HOLD_SECONDS
+from lomara.protocol.tasks import STANDARD_SCALARS
 from lomara.protocol.values import parse_lease_id
 
 # Real seconds between two selections of a panel that lacks a member. A selection reads columns
@@ -34,17 +39,13 @@ SELECTION_SECONDS_PER_BOX = 0.0005
 # A complete panel is selected again at this multiple of that interval, to admit other sites.
 COMPLETE_PANEL_FACTOR = 20
 MAX_BOXES_WITHOUT_METRIC = 1000
+NO_SAMPLES_ERROR = "evaluate.no_samples"
 
 
 def list_candidates(task: Task) -> list[Version]:
-    """Return the best version by evaluation, and then those that may prove better."""
+    """Return the best version first."""
     versions = map(task.find_version, task.panel.candidate_numbers)
     return [version for version in versions if version and version.model_id]
-
-
-def list_contested_versions(task: Task) -> list[Version]:
-    """Return the versions that need a result of every member, to decide which is the best."""
-    return list_candidates(task) if len(task.panel.candidate_numbers) > 1 else []
 
 
 def _get_required_count(state: ClusterState, task: Task) -> int:
@@ -60,7 +61,7 @@ def _get_min_sum_sizes(state: ClusterState, task: Task) -> dict[str, int]:
     return sizes
 
 
-def _is_mean_incomplete(state: ClusterState, task: Task, version: Version) -> bool:
+def is_mean_incomplete(state: ClusterState, task: Task, version: Version) -> bool:
     required_count = _get_required_count(state, task)
     if task.spec.max_versions == 0:  # It needs all results to finish, even after a change.
         return version.evaluation_count < required_count
@@ -93,15 +94,18 @@ def list_lacking_members(state: ClusterState, task: Task, version: Version) -> l
     return [x for x, site in lacking.items() if counts[site] >= sizes.get(site, 1)]
 
 
-def list_missing_boxes(state: ClusterState, task: Task, version: Version) -> list[str]:
+def list_missing_boxes(
+    state: ClusterState, task: Task, version: Version, is_requested: bool = False
+) -> list[str]:
     """Return the members that should evaluate the version, also offline and failed ones."""
-    is_contested = any(version is other for other in list_contested_versions(task))
-    if not (is_contested or _is_mean_incomplete(state, task, version)):
+    is_requested &= task.spec.max_versions != 0
+    if not (is_requested or is_mean_incomplete(state, task, version)):
         return []
     names = list_lacking_members(state, task, version)
     if task.spec.max_versions == 0 and state.time < task.submit_time + MAX_HOLD_SECONDS:
         # The boxes that have yet to connect would be too few for a mean of their own.
         shortfall = _get_required_count(state, task) - version.evaluation_count - len(names)
+        shortfall -= task.evaluation_record.excluded_count
         sites, sizes = task.panel.list_all_members(), _get_min_sum_sizes(state, task)
         return [x for x in names if not 0 < shortfall < sizes.get(sites[x], 1)]
     return names
@@ -137,6 +141,8 @@ def start_revision(task: Task) -> None:
     task.panel.has_changed = True
     for version in task.kept_versions + task.versions:
         version.has_earlier_evaluations = version.evaluation_count > 0
+        # The new settings may select other rows.
+        version.results = {x: y for x, y in version.results.items() if not is_empty_result(y)}
 
 
 def create_results(
@@ -146,7 +152,7 @@ def create_results(
     spec, panel = task.spec, task.panel
     boxes = [state.boxes.get(parse_lease_id(item.lease)[0]) for item in evaluations]
     pool = evaluations[0].lease if len(evaluations) > 1 else ""
-    is_published, results = _is_mean_incomplete(state, task, version), {}
+    is_published, results = is_mean_incomplete(state, task, version), {}
     for box, evaluation in zip(boxes, evaluations, strict=True):
         sample_count = evaluation.get_sample_count(spec.name)
         scalars = select_declared_scalars(spec, evaluation.scalars.get(spec.name, {}))
@@ -172,6 +178,23 @@ def create_results(
     return ResultsCommitted((spec.name, task.id), version.number, results, has_site_mean, arrays)
 
 
+def commit_empty_result(state: ClusterState, task: Task, box: Box, number: int) -> None:
+    """The box has no rows. That is its answer, and another box replaces it if there is one."""
+    panel, version = task.panel, task.find_version(number)
+    record_error(task, box, NO_SAMPLES_ERROR, state.time)
+    task.evaluation_retries.pop(box.name, None)
+    is_new = box.name not in panel.boxes_without_metric
+    may_replace = len(panel.boxes_without_metric) < get_max_replacement_count(task)
+    if task.spec.max_versions == 0 or (is_new and may_replace):
+        panel.supply = None  # The next review selects the members before it counts the answer.
+        _remember_missing_metric(panel, box.name)
+    if version is not None and version.model_id is not None:
+        result = version.results[box.name] = BoxResult(0.0, {}, panel.revision, "", box.site)
+        if not state.is_root:
+            key = (task.spec.name, task.id)
+            send_to_root(state, ResultsCommitted(key, number, {box.name: result}, False))
+
+
 def add_results(
     state: ClusterState, task: Task, version: Version, committed: ResultsCommitted
 ) -> None:
@@ -179,8 +202,13 @@ def add_results(
 
     Later ones serve only to compare it with other versions.
     """
-    job, is_published = state.jobs[task.job], _is_mean_incomplete(state, task, version)
-    revision = next(iter(committed.results.values())).revision
+    job, is_published = state.jobs[task.job], is_mean_incomplete(state, task, version)
+    first_result = next(iter(committed.results.values()))
+    revision = first_result.revision
+    if is_empty_result(first_result):
+        if revision == task.panel.revision:
+            version.results |= committed.results
+        return
     if revision != task.panel.revision and task.spec.max_versions != 0:
         # Another cell committed it before it learned of a change. No mean mixes two revisions.
         is_published &= not version.evaluation_count
@@ -199,7 +227,22 @@ def add_results(
                 means = version.site_evaluations
                 add_site_scalars(job, means, result.site, result.scalars, result.weight)
         version.results[name] = result
+    if is_published and task.spec.max_versions == 0 and has_evaluation_record(state):
+        _omit_partial_means(task, version, revision)
     task.panel.has_changed = True
+
+
+def _omit_partial_means(task: Task, version: Version, revision: int) -> None:
+    """A task that only evaluates continues its means after a change, also of `scalars`."""
+    record, names = task.evaluation_record, list(task.spec.scalars)
+    if revision != task.panel.revision:  # Its lease may have declared others.
+        names = [name for name in names if name in version.evaluation]
+    if record.common_scalars is not None:
+        names = [name for name in names if name in record.common_scalars]
+    record.common_scalars = names
+    for means in (version.evaluation, *(x.means for x in version.site_evaluations.values())):
+        for name in [x for x in means if x not in names and x not in STANDARD_SCALARS]:
+            del means[name]
 
 
 def _remember_missing_metric(panel: Panel, box_name: str) -> None:

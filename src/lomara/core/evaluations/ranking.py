@@ -1,24 +1,24 @@
 """Which version of a task is the best. A missing or non-finite result is never an advantage.
 
-Comparisons on common boxes are not transitive. So the versions challenge the best one in order,
-and one that has lost conclusively is marked, and never compared again.
+Comparisons on common boxes can form cycles, so a ranking of the retained versions could change
+when a model is deleted. Each version is therefore compared once with the best of the decided ones,
+when record.py finds that neither is owed a result.
 """
+
+from collections.abc import Iterable
 
 from lomara.core.evaluations.comparison import (
     NO_DIFFERENCE,
+    compare_evaluations,
     compare_means,
-    compare_results,
-    compare_training,
-    list_common_names,
+    compare_site_training,
+    has_only_means,
     list_paired_names,
 )
-from lomara.core.evaluations.panels import list_lacking_members
-from lomara.core.state import ClusterState, Ranking, Task, Version
+from lomara.core.state import Ranking, Standing, Task, Version
 from lomara.protocol.tasks import TaskSpec
 
 MAX_RANKING_COUNT = 10
-# For each ranking: the best version, and those that further evaluations may prove better.
-MAX_CANDIDATE_COUNT = 3
 
 
 def get_ranking(spec: TaskSpec) -> Ranking | None:
@@ -34,137 +34,99 @@ def record_ranking(task: Task, spec: TaskSpec) -> None:
         task.rankings = [*others, ranking][-MAX_RANKING_COUNT:]
 
 
-def is_open(task: Task, version: Version) -> bool:
-    """Whether the version may get further results."""
-    number = version.number
-    return number in task.open_evaluations or any(
-        part.is_open(number) for part in task.panel.parts.values()
-    )
+def list_rankings(task: Task) -> list[Ranking]:
+    """Return the present ranking first, and then the earlier and the scheduled ones."""
+    return [x for x in dict.fromkeys([get_ranking(task.spec), *task.rankings]) if x]
 
 
-class _Comparator:
-    """Compares the versions of one task by one ranking."""
-
-    def __init__(self, state: ClusterState, task: Task, ranking: Ranking) -> None:
-        self._state, self._task, self._ranking = state, task, ranking
-        self._awaited_members: dict[int, set[str]] = {}  # By version number.
-        self._unavailable_members = set(task.panel.list_all_unavailable_members())
-
-    def _get_awaited_members(self, version: Version) -> set[str]:
-        """Return the available members whose result the version lacks."""
-        if version.number not in self._awaited_members:
-            names = set(list_lacking_members(self._state, self._task, version))
-            names.difference_update(self._unavailable_members)
-            self._awaited_members[version.number] = names
-        return self._awaited_members[version.number]
-
-    def is_improvement(self, later: Version, earlier: Version) -> bool:
-        """Whether the results so far make `later` the better version."""
-        ranking, pair = self._ranking, (later.results, earlier.results)
-        if not ranking.uses_evaluation:
-            return compare_training(later, earlier, ranking) < NO_DIFFERENCE
-        if _has_only_means(later) and _has_only_means(earlier):
-            return self._has_better_mean(later, earlier)
-        awaited_count = len(self._get_awaited_members(later) | self._get_awaited_members(earlier))
-        names = list_paired_names(*pair, ranking.metric)
-        if not names and not awaited_count:
-            # A site with min_sum_size evaluates no version twice, so only its means remain.
-            names = list_common_names(*pair, ranking.metric)
-        if not names:
-            is_unpairable = _has_only_means(earlier) and not awaited_count
-            return is_unpairable and self._has_better_mean(later, earlier)
-        if len(names) <= awaited_count and later.evaluation_count <= earlier.evaluation_count:
-            return False
-        return compare_results(*pair, names, ranking) < NO_DIFFERENCE
-
-    def _has_better_mean(self, later: Version, earlier: Version) -> bool:
-        max_count = self._task.spec.evaluation_box_count
-        count, other_count = (min(x.evaluation_count, max_count) for x in (later, earlier))
-        if count != other_count:
-            return count > other_count
-        return compare_means(later, earlier, self._ranking) < NO_DIFFERENCE
-
-    def has_lost(self, version: Version, rival: Version) -> bool:
-        """Whether `rival` is better, and no expected result can change that."""
-        ranking, pair = self._ranking, (rival.results, version.results)
-        if not ranking.uses_evaluation:
-            return True
-        awaited = self._get_awaited_members(version)
-        if (awaited or self._task.panel.awaits_any_paused_site) and is_open(self._task, version):
-            return False
-        if not self._get_awaited_members(rival) <= awaited:
-            return False
-        names = list_paired_names(*pair, ranking.metric)
-        # A model is not deleted for the results of a minority, while the other members may follow.
-        unpaired = (awaited | self._unavailable_members).difference(names)
-        if len(names) <= min(len(unpaired), version.evaluation_count // 2):
-            return False
-        difference = compare_results(*pair, names, ranking)
-        return (difference, rival.number) < (NO_DIFFERENCE, version.number)
-
-    def select_best(self, versions: list[Version]) -> Version:
-        """Of equally good versions, return the first."""
-        best = versions[0]
-        for version in versions[1:]:
-            if self.is_improvement(version, best):
-                best = version
-        return best
-
-    def _list_complete_versions(self, versions: list[Version]) -> list[Version]:
-        return [version for version in versions if not self._get_awaited_members(version)]
-
-    def _omit_complete_losers(self, versions: list[Version]) -> list[Version]:
-        """Rank the complete versions first, so that partial results cannot reverse their order."""
-        complete = self._list_complete_versions(versions)
-        if not 1 < len(complete) < len(versions):
-            return versions
-        best = self.select_best(complete)
-        lost_numbers = {x.number for x in complete if x is not best and self.has_lost(x, best)}
-        return [version for version in versions if version.number not in lost_numbers]
-
-    def select_candidates(self, versions: list[Version]) -> tuple[list[Version], list[Version]]:
-        """Return the candidates, best first, and the versions that are out of the ranking."""
-        candidates: list[Version] = []
-        remaining = self._omit_complete_losers(versions)
-        while remaining and len(candidates) < MAX_CANDIDATE_COUNT:
-            eligible = remaining
-            if len(candidates) == MAX_CANDIDATE_COUNT - 1:
-                # The missing results of the other candidates may prove a complete version better.
-                eligible = self._list_complete_versions(remaining) or remaining
-            best = self.select_best(eligible)
-            candidates.append(best)
-            remaining = [x for x in remaining if x is not best and not self.has_lost(x, best)]
-        kept_numbers = {version.number for version in candidates}
-        kept_numbers |= {x.number for x in remaining if is_open(self._task, x)}
-        return candidates, [x for x in versions if x.number not in kept_numbers]
+def is_ranked(version: Version, ranking: Ranking) -> bool:
+    return version.model_id is not None and ranking.get_mean(version).weight > 0
 
 
-def _has_only_means(version: Version) -> bool:
-    return not any(result.scalars for result in version.results.values())
+def find_decided_best(task: Task) -> Version | None:
+    """Return the best of the decided versions by the present ranking."""
+    record = task.evaluation_record
+    number = next((x.best_number for x in record.standings if x.ranking == record.ranking), None)
+    return None if number is None else task.find_version(number)
 
 
-def _list_ranked_versions(versions: list[Version], ranking: Ranking) -> list[Version]:
-    ranked = [version for version in versions if ranking.get_mean(version).weight > 0]
-    # If the best version's model is lost, the others are ranked again.
-    return [version for version in ranked if ranking not in version.lost_rankings] or ranked
+def count_pairs(first: Version, second: Version, ranking: Ranking) -> int:
+    return len(list_paired_names(first.results, second.results, ranking.metric))
 
 
-def update_candidates(state: ClusterState, task: Task, versions: list[Version]) -> set[int]:
-    """Mark the `versions` that have lost. Return the numbers of every ranking's candidates."""
-    current = get_ranking(task.spec)
-    rankings = [ranking for ranking in dict.fromkeys([current, *task.rankings]) if ranking]
-    for version in versions:
-        version.lost_rankings = tuple(x for x in version.lost_rankings if x in rankings)
-    numbers: set[int] = set()
-    task.panel.candidate_numbers, task.panel.has_changed = [], False
-    for ranking in rankings:
-        ranked = _list_ranked_versions(versions, ranking)
-        candidates, losers = _Comparator(state, task, ranking).select_candidates(ranked)
-        for version in ranked:
-            version.lost_rankings = tuple(x for x in version.lost_rankings if x != ranking)
-        for version in losers:
-            version.lost_rankings += (ranking,)
-        numbers.update(version.number for version in candidates)
-        if ranking == current:
-            task.panel.candidate_numbers = [version.number for version in candidates]
-    return numbers
+def is_better(task: Task, version: Version, rival: Version, ranking: Ranking) -> bool:
+    """Of two equally good versions, the earlier one is better."""
+    if not ranking.uses_evaluation:
+        difference = compare_site_training(version, rival, ranking)
+    elif has_only_means(version) and has_only_means(rival):
+        max_count = task.spec.evaluation_box_count
+        count, rival_count = (min(x.evaluation_count, max_count) for x in (version, rival))
+        if count != rival_count:
+            return count > rival_count
+        difference = compare_means(version, rival, ranking)
+    else:
+        difference = compare_evaluations(version, rival, ranking)
+    return (difference, version.number) < (NO_DIFFERENCE, rival.number)
+
+
+def _are_comparable(first: Version, second: Version, ranking: Ranking) -> bool:
+    """Whether no further evaluation is needed to compare them on most of their boxes."""
+    if not ranking.uses_evaluation or (has_only_means(first) and has_only_means(second)):
+        return True
+    max_count = max(first.evaluation_count, second.evaluation_count)
+    return 2 * count_pairs(first, second, ranking) > max_count
+
+
+def update_standing(task: Task, standing: Standing, version: Version) -> None:
+    """Compare a version that has just been decided with the best one."""
+    ranking, number = standing.ranking, standing.best_number
+    if not is_ranked(version, ranking) or version.number == number:
+        return
+    best = None if number is None else task.find_version(number)
+    # No box evaluates the best version of another ranking again.
+    is_present = ranking == task.evaluation_record.ranking
+    if best is None or (
+        (is_present or _are_comparable(version, best, ranking))
+        and is_better(task, version, best, ranking)
+    ):
+        standing.best_number = version.number
+
+
+def select_group_winners(
+    task: Task, versions: Iterable[Version], ranking: Ranking
+) -> list[Version]:
+    """Return the best of each group of comparable versions, in the order of the groups."""
+    winners: list[Version] = []
+    for version in (x for x in versions if is_ranked(x, ranking)):
+        for index, winner in reversed(list(enumerate(winners))):
+            if _are_comparable(version, winner, ranking):
+                if is_better(task, version, winner, ranking):
+                    winners[index] = version
+                break
+        else:
+            winners.append(version)
+    return winners
+
+
+def select_provisional_best(task: Task, undecided: list[Version]) -> Version | None:
+    """Return the best version by the results so far. Those of a minority select none."""
+    record, best = task.evaluation_record, find_decided_best(task)
+    if (ranking := record.ranking) is None:
+        return None
+
+    def is_improvement(version: Version, rival: Version) -> bool:
+        min_count = 1
+        if version.evaluation_count <= rival.evaluation_count:
+            min_count += record.available_count // 2
+        return (
+            len(version.results) >= min_count
+            and count_pairs(version, rival, ranking) >= min_count
+            and is_better(task, version, rival, ranking)
+        )
+
+    # Partial results must not reverse the order of two versions that have more.
+    leaders = [best] if best else []
+    for version in sorted(undecided, key=lambda version: -version.evaluation_count):
+        if is_ranked(version, ranking) and all(is_improvement(version, x) for x in leaders):
+            leaders = [*leaders[:1], version]
+    return leaders[-1] if leaders else None

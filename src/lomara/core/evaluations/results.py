@@ -1,10 +1,23 @@
 """Commit of evaluations: the result of one lease, or the mean of a site with min_sum_size."""
 
-from lomara.core.cells.messages import PanelChanged, ResultsCommitted
+from lomara.core.cells.messages import PanelChanged, PanelReviewed, ResultsCommitted
 from lomara.core.cells.outbox import send_to_root
+from lomara.core.compatibility import has_evaluation_record
 from lomara.core.context import Context
-from lomara.core.evaluations.panels import add_results, create_results, start_revision
+from lomara.core.evaluations.panels import (
+    add_results,
+    create_results,
+    is_mean_incomplete,
+    start_revision,
+)
 from lomara.core.evaluations.pending import request_review
+from lomara.core.evaluations.record import (
+    await_version,
+    decide_complete_version,
+    invalidate_progress,
+    reconsider_version,
+)
+from lomara.core.evaluations.retries import clear_failures
 from lomara.core.evaluations.state import HeldEvaluation
 from lomara.core.jobs.demand import finish_if_complete, refresh_demand
 from lomara.core.leases.lifecycle import (
@@ -20,6 +33,7 @@ from lomara.core.tasks.error_counts import record_error
 from lomara.core.tasks.retention import apply_retention, get_version
 from lomara.protocol.box import Evaluation
 from lomara.protocol.link import EvaluationsPooled
+from lomara.protocol.tasks import TaskSpec
 
 
 def commit_evaluation(context: Context, evaluation: Evaluation) -> None:
@@ -89,6 +103,8 @@ def _find_open_lease(state: ClusterState, lease_id: str) -> Lease | None:
 
 def _end_lease(context: Context, task: Task, lease: Lease, *, is_committed: bool) -> None:
     task.evaluation_retries.pop(lease.box, None)
+    if has_evaluation_record(context.state):
+        task.panel.proven_members[lease.box] = None
     decide_lease(context, lease, None if is_committed else "lease_ended")
 
 
@@ -119,13 +135,44 @@ def set_panel_part(context: Context, cell: int, message: PanelChanged) -> None:
             request_review(context.state, task, 0.0)
 
 
+def set_panel_progress(context: Context, cell: int, message: PanelReviewed) -> None:
+    for task in context.state.find_tasks([message.task]):
+        if message.part is not None:
+            set_panel_part(context, cell, PanelChanged(message.task, message.part))
+        if task.spec.evaluation_box_count:
+            task.evaluation_record.progress[cell] = message.progress
+            request_review(context.state, task, 0.0)
+
+
+def restart_evaluations(context: Context, task: Task, previous: TaskSpec) -> None:
+    """Call after a change of the spec, which may repair what made `evaluate` fail."""
+    state, spec, latest = context.state, task.spec, task.versions[-1]
+    clear_failures(task)
+    if not (has_evaluation_record(state) and spec.evaluation_box_count):
+        return
+    task.panel.supply, task.panel.sent_part = None, None  # The next review selects the members.
+    if state.is_root:
+        invalidate_progress(context, task)
+        if len({x.get_site_selection(is_evaluation=True) for x in (previous, spec)}) > 1:
+            task.evaluation_record.expected_count = 0
+        is_concluded = spec.max_versions == 0 and task.status == "finished"
+        if is_mean_incomplete(state, task, latest) and not is_concluded:
+            await_version(task, latest)
+
+
 def _store_results(
     context: Context, task: Task, version: Version, results: ResultsCommitted
 ) -> None:
     state, previous_count = context.state, version.evaluation_count
     add_results(state, task, version, results)
     full_counts = task.spec.evaluation_box_count, len(task.panel.list_all_members())
+    is_recorded = state.is_root and has_evaluation_record(state)
+    if is_recorded and version.evaluation_count > previous_count:
+        reconsider_version(context, task, version)
+        request_review(state, task)
     if any(previous_count < count <= version.evaluation_count for count in full_counts):
+        if is_recorded:
+            decide_complete_version(context, task, version)
         apply_retention(context, task)  # A client that sees the full count also sees the new best.
     job = state.jobs[task.job]
     if finish_if_complete(state, task, job):

@@ -1,5 +1,6 @@
 """When an evaluation is leased again after a lease without a result."""
 
+from lomara.core.compatibility import has_evaluation_record
 from lomara.core.evaluations.state import MAX_FAILURE_COUNT, EvaluationRetry
 from lomara.core.state import ClusterState, Lease, Task
 from lomara.core.tasks.error_counts import record_error
@@ -7,10 +8,11 @@ from lomara.core.tasks.error_counts import record_error
 ERROR_PREFIX = "evaluate."
 FIRST_DELAY_SECONDS = 2.0
 MAX_DELAY_SECONDS = 300.0
+MAX_FINAL_DELAY_SECONDS = 30.0  # Once the task has finished.
 _MAX_ERROR_TYPE_LENGTH = 64
 
 
-def _get_max_replacement_count(task: Task) -> int:
+def get_max_replacement_count(task: Task) -> int:
     """If more boxes fail, the trainer is at fault, and trying the whole fleet would not help."""
     return 4 * task.spec.evaluation_box_count + 64
 
@@ -30,26 +32,7 @@ def find_failing_members(task: Task) -> dict[str, str]:
 
 def find_boxes_to_replace(task: Task) -> frozenset[str]:
     names = list_failing_boxes(task)
-    return frozenset(names if len(names) <= _get_max_replacement_count(task) else ())
-
-
-def is_replacement_due(task: Task) -> bool:
-    """Return whether a failing member has had a lease since the panel was last selected."""
-    panel = task.panel
-    return any(
-        name in panel.members and task.evaluation_retries[name].end_time >= panel.selection_time
-        for name in list_failing_boxes(task)
-    )
-
-
-def has_attempts_left(task: Task, box_name: str, number: int) -> bool:
-    """A failing box gets one lease of each later version, unless the task needs it to finish."""
-    if task.spec.max_versions == 0 and task.status != "finished":
-        return True
-    if count_version_failures(task, box_name, number) >= MAX_FAILURE_COUNT:
-        return False
-    retry = task.evaluation_retries.get(box_name)
-    return retry is None or not retry.is_failing or retry.failed_version < number
+    return frozenset(names if len(names) <= get_max_replacement_count(task) else ())
 
 
 def count_version_failures(task: Task, box_name: str, number: int) -> int:
@@ -61,12 +44,13 @@ def clear_failures(task: Task) -> None:
     task.evaluation_retries.clear()
     for evaluation in task.open_evaluations.values():
         evaluation.failure_counts.clear()
+        evaluation.abandoned_boxes.clear()
 
 
 def record_missing_result(
     state: ClusterState, task: Task, lease: Lease, error_type: str | None
 ) -> None:
-    """error_type is None if the lease was lost or revoked, which is no fault of `evaluate`."""
+    """error_type is None if the lease was revoked, which is no fault of `evaluate`."""
     retries = task.evaluation_retries
     retry = retries[lease.box] = retries.pop(lease.box, EvaluationRetry())
     retry.attempt_count += 1
@@ -83,7 +67,19 @@ def record_missing_result(
             # An `evaluate` that always hangs thus takes a tenth of the box's time for the task.
             factor = min(retry.failure_count, MAX_FAILURE_COUNT) ** 2
             delay = max(delay, factor * lease.active_seconds)
+    if has_evaluation_record(state) and task.spec.max_versions != 0:
+        if error_type is not None and retry.failure_count == 1:
+            _abandon_failing_version(task, lease)
+        if task.status == "finished":
+            delay = min(delay, MAX_FINAL_DELAY_SECONDS)
     retry.end_time, retry.retry_time = state.time, state.time + delay
     state.jobs[task.job].pending_evaluations.pop(lease.box, None)  # Until the next review.
-    if len(retries) > 2 * _get_max_replacement_count(task):
+    if len(retries) > 2 * get_max_replacement_count(task):
         del retries[next(iter(retries))]
+
+
+def _abandon_failing_version(task: Task, lease: Lease) -> None:
+    """Call at a box's first failure after a result, which shows that the box itself works."""
+    number = lease.base_versions[0]
+    if count_version_failures(task, lease.box, number) >= MAX_FAILURE_COUNT:
+        task.open_evaluations[number].abandoned_boxes.append(lease.box)

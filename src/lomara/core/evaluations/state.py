@@ -9,6 +9,10 @@ VersionKey = tuple[str, int]  # A task's name and a version's number.
 # A box is failing after this many consecutive leases that failed, or that had no result at all.
 MAX_FAILURE_COUNT = 3
 MAX_ATTEMPT_COUNT = 10
+# Cluster seconds after which a member that is offline, failing or gone, and that no box has
+# replaced, owes no result. The second applies to a failing member that has never had a result.
+MEMBER_TIMEOUT_SECONDS = 300.0
+UNPROVEN_MEMBER_TIMEOUT_SECONDS = 30.0
 
 
 class ArraySum(Record):
@@ -39,7 +43,7 @@ class EvaluationRetry(Record):
     """A box's consecutive evaluation leases of one task that ended without a result."""
 
     attempt_count: int = 0
-    failure_count: int = 0  # Those that failed or expired. The others were lost or revoked.
+    failure_count: int = 0  # Those that failed, expired or were lost. The others were revoked.
     failed_version: int = -1  # The greatest version among them.
     end_time: float = 0.0  # Of the last one.
     retry_time: float = 0.0
@@ -82,6 +86,7 @@ class OpenEvaluation(Struct):
 
     held: dict[str, HeldEvaluation] = {}  # By box name.
     failure_counts: dict[str, int] = {}  # Of each box's leases of this version.
+    abandoned_boxes: list[str] = []  # They fail on this version, and evaluate others.
 
 
 class PanelSupply(Record):
@@ -102,8 +107,19 @@ class PanelPart(Record):
     supply: PanelSupply | None = None
     failing_members: dict[str, str] = field(default_factory=dict)  # With each one's error type.
     min_sum_sizes: dict[str, int] = field(default_factory=dict)  # By site, those above 1.
+    # The remaining fields are those of cluster version 4.
     open_numbers: list[int] = field(default_factory=list)
     latest_number: int = -1  # The cell will open each later version.
 
     def is_open(self, number: int) -> bool:
         return number > self.latest_number or number in self.open_numbers
+
+
+class PanelProgress(Record):
+    """What one cell's members owe the versions that the root requests."""
+
+    revision: int  # Of the job's definition that the cell has applied.
+    complete_numbers: list[int]  # The requested versions that they owe nothing.
+    online_count: int  # Of the members.
+    # In a task that only evaluates: the boxes that min_sum_size excludes, as others have no rows.
+    withheld_count: int

@@ -12,6 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from lomara.core.boxes.table import BoxColumns
+from lomara.core.evaluations.comparison import is_empty_result
 from lomara.core.evaluations.state import PanelSupply
 from lomara.core.state import Box, ClusterState, Task
 from lomara.protocol.box import Capacity
@@ -70,7 +71,8 @@ def _count_finished_boxes(state: ClusterState, task: Task) -> int:
     if task.spec.max_versions != 0:
         return 0
     if state.active_cells:
-        return sum(state.get_site_cell(x.site) == state.cell for x in latest.results.values())
+        results = (result for result in latest.results.values() if not is_empty_result(result))
+        return sum(state.get_site_cell(result.site) == state.cell for result in results)
     return latest.evaluation_count
 
 

@@ -6,7 +6,8 @@ from typing import Literal
 from msgspec.structs import fields
 
 from lomara.core.context import Context
-from lomara.core.evaluations.pending import review_evaluations
+from lomara.core.evaluations.pending import postpone_review, review_evaluations
+from lomara.core.evaluations.record import count_answers
 from lomara.core.jobs.inputs import find_unreadable_inputs
 from lomara.core.state import ClusterState, Job, JobDemand, Task, Version
 from lomara.protocol.tasks import TaskSpec
@@ -58,7 +59,7 @@ def is_complete(task: Task, job: Job) -> bool:
     """Whether the task has its last version, or all evaluations if it only evaluates."""
     latest = task.versions[-1]
     return latest.number == job.spec.max_versions and (
-        latest.number > 0 or latest.evaluation_count >= job.spec.evaluation_box_count
+        latest.number > 0 or count_answers(task) >= job.spec.evaluation_box_count
     )
 
 
@@ -105,10 +106,17 @@ def refresh_demand(context: Context, job: Job, *, changed: bool = False) -> None
         refresh_evaluations(context, job)
 
 
-def refresh_evaluations(context: Context, job: Job) -> None:
-    context.state.dormant_jobs.discard(job.name)
-    statuses = {context.state.tasks[task].status for task in job.tasks}
-    accepts_leases = statuses <= {"running", "finished"} and not is_waiting_for_members(job)
-    review_evaluations(
-        context, job, accepts_leases and not find_unreadable_inputs(context.state, job)
+def refresh_evaluations(context: Context, job: Job, *, may_postpone: bool = True) -> None:
+    state = context.state
+    state.dormant_jobs.discard(job.name)
+    tasks = [state.tasks[name] for name in job.tasks]
+    accepts_leases = (
+        all(task.status in ("running", "finished") for task in tasks)
+        and not is_waiting_for_members(job)
+        and not find_unreadable_inputs(state, job)
     )
+    if may_postpone and postpone_review(state, job, accepts_leases):
+        return
+    review_evaluations(context, job, accepts_leases)
+    if tasks[0].evaluation_record.is_exhausted and finish_if_complete(state, tasks[0], job):
+        refresh_demand(context, job, changed=True)

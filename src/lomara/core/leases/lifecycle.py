@@ -6,8 +6,10 @@ from itertools import chain
 from lomara.core.blobs import release_blob, retain_blob
 from lomara.core.boxes.receipts import get_recorded_answer, record_answer
 from lomara.core.commands import GrantLease
+from lomara.core.compatibility import has_evaluation_record
 from lomara.core.context import Context
 from lomara.core.evaluations.means import can_be_leased
+from lomara.core.evaluations.panels import NO_SAMPLES_ERROR, commit_empty_result
 from lomara.core.evaluations.retries import record_missing_result
 from lomara.core.evaluations.state import VersionKey
 from lomara.core.jobs.demand import get_latest_version
@@ -279,15 +281,19 @@ def _revoke_successor(context: Context, predecessor: Lease) -> None:
 
 
 def _abandon_evaluation(context: Context, lease: Lease, error_type: str | None) -> None:
-    """Reject an open evaluation lease. error_type is None if it was lost or revoked."""
-    for task in get_lease_tasks(context.state, lease):
-        record_missing_result(context.state, task, lease, error_type)
+    """Reject an open evaluation lease. error_type is None if it was revoked."""
+    state = context.state
+    for task in get_lease_tasks(state, lease):
+        if error_type == NO_SAMPLES_ERROR and has_evaluation_record(state):
+            commit_empty_result(state, task, state.boxes[lease.box], get_base_version(lease))
+        else:
+            record_missing_result(state, task, lease, error_type)
     decide_lease(context, lease, "lease_ended")
 
 
-def _get_evaluation_error(release: Release) -> str | None:
-    if release.outcome == "revoked":
-        return None
+def _get_evaluation_error(state: ClusterState, release: Release, has_vanished: bool) -> str | None:
+    if release.outcome == "revoked":  # `evaluate` can be what kills the box's agent.
+        return "lost" if has_vanished and has_evaluation_record(state) else None
     defaults = {"expired": "timeout", "failed": "failed", "refused": "refused"}
     return release.error_type or defaults.get(release.outcome, "no_evaluation")
 
@@ -306,6 +312,7 @@ def release_lease(
         return
     state = context.state
     box = state.boxes[lease.box]
+    has_vanished = not lease.running  # If its result is still open.
     stop_lease(context, lease, release.outcome, state.time, release)
     if lease.capacity_state == "stopped_queued":
         box.leases[lease.predecessor_id].successor_id = ""
@@ -324,7 +331,7 @@ def release_lease(
         lease.apply_result_event("claim")
     is_open = lease.result_state not in DECIDED_STATES
     if is_open and not lease.train:
-        _abandon_evaluation(context, lease, _get_evaluation_error(release))
+        _abandon_evaluation(context, lease, _get_evaluation_error(state, release, has_vanished))
         return
     if release.outcome == "uploaded" and release.error_type:  # A merged member failed.
         count_error(state, lease, release.error_type)

@@ -8,12 +8,10 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from lomara.core.compatibility import has_evaluation_record
 from lomara.core.context import Context
 from lomara.core.evaluations.ranking import record_ranking
-from lomara.core.evaluations.results import (
-    discard_evaluations,
-)
-from lomara.core.evaluations.retries import clear_failures
+from lomara.core.evaluations.results import discard_evaluations, restart_evaluations
 from lomara.core.jobs.composition import create_job_spec, get_last_version, list_scalars
 from lomara.core.jobs.demand import (
     can_publish,
@@ -309,7 +307,8 @@ def apply_due_changes(context: Context, job: Job) -> None:
         while task.pending_changes and task.pending_changes[0].from_version <= latest_version + 1:
             change = task.pending_changes.pop(0)
             previous, task.spec = task.spec, apply_change(task.spec, change)
-            if task.stop_version is not None and is_stopping_changed(previous, task.spec):
+            is_counting = task.stop_version is not None or has_evaluation_record(state)
+            if is_counting and is_stopping_changed(previous, task.spec):
                 task.stop_version, task.stopping_start_version = None, latest_version
             task.changes = [*task.changes, change][-MAX_APPLIED_CHANGE_COUNT:]
     if all(task.spec is spec for task, spec in zip(tasks, previous_specs, strict=True)):
@@ -343,9 +342,12 @@ def adopt_specs(context: Context, job: Job, previous_specs: list[TaskSpec]) -> N
         job.empty_members = {}  # The new settings may select other samples.
         _revoke_latest_leases(context, job)
     for previous, task in zip(previous_specs, tasks, strict=True):
-        if _is_evaluation_changed(previous, task.spec):
+        has_other_scalars = set(previous.scalars) != set(task.spec.scalars)
+        if _is_evaluation_changed(previous, task.spec) or (
+            has_other_scalars and has_evaluation_record(context.state)
+        ):
             discard_evaluations(context, task)
-        clear_failures(task)  # The change may repair what made `evaluate` fail.
+        restart_evaluations(context, task, previous)
     revoke_unusable_leases(context, job)
     # An observer derives what it knows of a job from the spec that the job had at first.
     context.observer.on_job_removed(job)

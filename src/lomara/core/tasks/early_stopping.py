@@ -1,8 +1,11 @@
 """Ending a task whose best_metric has not improved for early_stopping_versions."""
 
+import math
+
+from lomara.core.compatibility import has_evaluation_record
 from lomara.core.context import Context
-from lomara.core.evaluations.pending import list_undecided_numbers
-from lomara.core.evaluations.ranking import get_ranking
+from lomara.core.evaluations.ranking import find_decided_best
+from lomara.core.evaluations.version_4 import review as version_4
 from lomara.core.state import ClusterState, Job, Task
 from lomara.core.tasks.ending import apply_last_version, find_earliest_end
 
@@ -22,19 +25,18 @@ def stop_if_not_improving(context: Context, job: Job) -> None:
 
 
 def _has_stopped_improving(state: ClusterState, task: Task) -> bool:
-    """Whether a version far enough after the best has the metric, and none up to it can win."""
-    panel, ranking = task.panel, get_ranking(task.spec)
-    if ranking is None or panel.has_changed or not panel.candidate_numbers:
+    """Whether a version far enough after the best has lost, and none up to it can still win."""
+    if not has_evaluation_record(state):
+        return version_4.has_stopped_improving(state, task)
+    record, best = task.evaluation_record, find_decided_best(task)
+    best_number = best.number if best else -1
+    if record.ranking is None or any(x > best_number for x in task.panel.candidate_numbers):
         return False
-    start_number = max(panel.candidate_numbers[0], task.stopping_start_version)
-    min_number = start_number + (task.spec.early_stopping_versions or 0)
-    measured_numbers = [
-        version.number
-        for version in task.versions[max(0, min_number - task.versions[0].number) :]
-        if (mean := ranking.get_mean(version)).weight or mean.non_finite_count
-    ]
-    # An undecided version before the best one can only make the plateau longer.
-    return bool(measured_numbers) and not any(
-        panel.candidate_numbers[0] < number <= measured_numbers[0]
-        for number in list_undecided_numbers(state, task)
-    )
+    min_number = max(best_number, task.stopping_start_version)
+    min_number += task.spec.early_stopping_versions or 0
+    # An awaited version before the best one can only make the plateau longer.
+    end_number = min((x for x in record.awaited_numbers if x > best_number), default=math.inf)
+    versions = task.versions[max(0, min_number - task.versions[0].number) :]
+    measured = filter(record.ranking.is_measured, versions)
+    numbers = {version.number for version in measured if version.number < end_number}
+    return bool(numbers and numbers.difference(record.skipped_numbers))

@@ -1,9 +1,11 @@
 """Which versions of a task keep their model: the recent ones, the pinned ones and the best ones."""
 
 from lomara.core.blobs import release_blob
+from lomara.core.compatibility import has_evaluation_record
 from lomara.core.context import Context
 from lomara.core.evaluations.panels import list_candidates
-from lomara.core.evaluations.ranking import is_open, update_candidates
+from lomara.core.evaluations.record import list_protected_numbers, update_record
+from lomara.core.evaluations.version_4.ranking import rank_versions
 from lomara.core.state import Task, Version, VersionArchive
 from lomara.core.tasks.storage_quotas import check_task_storage
 from lomara.protocol.errors import LomaraError
@@ -103,14 +105,15 @@ def apply_retention(context: Context, task: Task) -> None:
         _trim_replica(context, task)
         return
     retained = _list_retained_versions(task)
-    previous_numbers = task.panel.candidate_numbers
-    candidate_numbers = update_candidates(context.state, task, retained)
-    if task.panel.parts and task.panel.candidate_numbers != previous_numbers:
-        context.mark_job(context.state.jobs[task.job])
+    if has_evaluation_record(context.state):
+        update_record(context, task, retained)
+        protected_numbers = list_protected_numbers(task)
+    else:
+        protected_numbers = rank_versions(context, task, retained)
     first_recent_number = task.versions[-1].number - task.spec.retain_versions + 1
     result_count = 0
     for version in reversed(retained):
-        if version.number in candidate_numbers or is_open(task, version):
+        if version.number in protected_numbers:
             continue
         if version.number < first_recent_number and not version.is_pinned:
             release_version(context, version)
@@ -136,7 +139,7 @@ def _trim_replica(context: Context, task: Task) -> None:
     del task.versions[:-1]
     task.panel.has_changed = False
     for version in task.kept_versions:
-        if version.number not in task.panel.candidate_numbers and not is_open(task, version):
+        if version.number not in (*task.panel.candidate_numbers, *task.open_evaluations):
             release_blob(context, version.model_id)
             version.model_id = None
 

@@ -172,6 +172,7 @@ def get_task(call: Call) -> api.TaskDetail:
         best_version=best.number if (best := find_best_version(task)) else None,
         is_evaluating=is_evaluation_awaited(call.state, task),
         undecided_versions=list_undecided_numbers(call.state, task),
+        skipped_versions=task.evaluation_record.skipped_numbers,
         panel_site_counts=count_panel_boxes(call.state, task),
         privacy=_describe_privacy(call.state, task),
         parent=task.parent,
