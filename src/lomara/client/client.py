@@ -325,10 +325,12 @@ class Client:
         while (detail := self.get_task(task)).status == "finished" and detail.is_evaluating:
             if time.monotonic() > deadline:
                 raise TimeoutError(
-                    f"task {task!r} still lacks evaluations after {timeout_seconds=}; its errors "
-                    f"are {detail.error_counts}"
+                    f"task {task!r} still lacks evaluations after {timeout_seconds=}; its panel "
+                    f"is {detail.panel_site_counts}, and its errors are {detail.error_counts}"
                 )
             time.sleep(poll_seconds)
+        if detail.skipped_versions:
+            on_warning(f"{task}: {detail.describe_skipped_versions()}")
         return detail
 
     def list_recent_versions(self, since_time: float | None = None) -> api.VersionList:
@@ -420,15 +422,22 @@ class Client:
 
     def pull_model(self, task: str, version: VersionSelector = "latest") -> "Model":
         """Download a retained version and check its digest."""
-        if version == "best" and (numbers := self.get_task(task).undecided_versions):
-            logger.warning(
-                "warning: %s: versions %s may be better, and still lack evaluations", task, numbers
-            )
+        if version == "best":
+            _warn_about_best_version(task, self.get_task(task))
         route = routes.PULL_MODEL
         path = route.format_path(task=task, version=version)
         return self.session.send(
             route.method, path, lambda reply: _read_model(task, reply), is_transfer=True
         )
+
+
+def _warn_about_best_version(task: str, detail: api.TaskDetail) -> None:
+    if numbers := detail.undecided_versions:
+        logger.warning(
+            "warning: %s: versions %s may be better, and still lack evaluations", task, numbers
+        )
+    if detail.skipped_versions:
+        logger.warning("warning: %s: %s", task, detail.describe_skipped_versions())
 
 
 def _list_warnings(detail: api.TaskDetail) -> Iterator[tuple[str | int, str]]:

@@ -408,6 +408,13 @@ class TaskDetail(TaskSummary):
     dominant_box: DominantBox | None = None  # In the latest version, or in the first open round.
     error_advice: dict[str, str] = {}  # The remedy of each key of error_counts that has one.
 
+    def describe_skipped_versions(self) -> str:
+        numbers = self.skipped_versions
+        return (
+            f"{len(numbers)} versions, such as {numbers[-10:]}, were not compared with the best "
+            "one, because their evaluations did not arrive in time"
+        )
+
 
 class SiteMetricsQuery(Request, omit_defaults=True):
     # Of the evaluations. None: the latest retained version that each site has evaluated.
