@@ -144,7 +144,7 @@ class AggregationDispatcher:
         for job in self._state.list_active_jobs():
             current = job.sealed_round or job.open_round
             if current.id == report.round_id and _is_result_missing(self._state, job, report):
-                message = f"its {type(report).__name__} was refused, as after a rise of copy_count"
+                message = f"its {type(report).__name__} was refused, because too few copies count"
                 self.record_failure(worker_name, OrderFailed(report.round_id, message))
 
     def _find_idle_reducer(self, job: Job) -> str | None:

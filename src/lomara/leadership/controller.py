@@ -53,6 +53,7 @@ from lomara.leadership.explanations import explain_share, measure_share
 from lomara.leadership.formats import convert_to_stored_form, decode_snapshot, encode_snapshot
 from lomara.leadership.grants import GrantWriter
 from lomara.leadership.health import HealthMonitor
+from lomara.leadership.new_blobs import NewBlobFilter
 from lomara.leadership.pools import WorkerPools
 from lomara.leadership.relocation import LeaseRelocator
 from lomara.leadership.repair import Redundancy, Repairer
@@ -163,6 +164,7 @@ class Controller:
         self.preparer = self._dispatcher.preparer
         self._repairer = Repairer(self._context)
         self.inventories = self._repairer.inventories
+        self._new_blobs = NewBlobFilter(state, self.inventories)
         self._unreadable_blobs = UnreadableBlobMonitor(state, self.inventories)
         self.deletions = DeletionQueue(state)
         self.cells = CellLinks(state, self.box_table, self.scheduler_guard, self.apply)
@@ -222,6 +224,7 @@ class Controller:
         """Apply a committed batch, without its orders."""
         for command in commands:
             apply_command(self._context, command)
+            self._new_blobs.record_command(command)
         self._context.orders.clear()
         self._context.deleted_blob_ids.clear()
         self._context.resliced_boxes.clear()
@@ -239,6 +242,7 @@ class Controller:
         """
         if type(command) not in _FREQUENT_COMMAND_TYPES:
             command = convert_to_stored_form(command)
+        self._new_blobs.remove_unconfirmed_nodes(command)
         try:
             apply_command(self._context, command)
         except LomaraError as error:
@@ -246,6 +250,7 @@ class Controller:
                 raise RuntimeError(f"{type(command).__name__} failed midway: {error}") from error
             raise
         self._commands.append(command)
+        self._new_blobs.record_command(command)
         if type(command) is ChangeTask and command.action == "cancel":
             self.apply(StopCancelledLeases(command.task))
 

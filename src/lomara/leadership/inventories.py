@@ -35,6 +35,8 @@ class _Disk:
     unanswered_time: float = math.inf  # Of the first request since the latest inventory.
     file_ids: set[str] = field(default_factory=set)  # The blobs with a file, intact or not.
     unverified_ids: set[str] = field(default_factory=set)  # Of the files that are not copies.
+    # Of the files that have vanished or were corrupt, while a late report can still name them.
+    lost_ids: set[str] = field(default_factory=set)
     problem: str = ""
 
     def has_file(self, blob_id: str) -> bool:
@@ -84,6 +86,15 @@ class InventoryMonitor:
             disk.unverified_ids.discard(blob_id)
         else:
             disk.unverified_ids.add(blob_id)
+            disk.lost_ids.add(blob_id)
+
+    def lists_file(self, node: str, blob_id: str) -> bool:
+        """Whether an inventory since the node's last link has the file."""
+        disk = self._disks[node]
+        return disk.inventory_time >= disk.connection_time and blob_id in disk.file_ids
+
+    def has_lost_file(self, node: str, blob_id: str) -> bool:
+        return blob_id in self._disks[node].lost_ids
 
     def group_linked_workers(self, workers: dict[str, Worker]) -> dict[str, list[str]]:
         """Return the sorted names of those of `workers` that have a link, by node."""
@@ -133,6 +144,11 @@ class InventoryMonitor:
             and get_blob_creation_time(blob_id) < state.blob_horizon
             and not any(item.may_own_file(state, blob_id) for item in unlogged_versions)
         ]
+        disk.lost_ids = {
+            blob_id
+            for blob_id in disk.lost_ids | (disk.file_ids - file_ids)
+            if get_blob_creation_time(blob_id) >= state.blob_horizon
+        }
         disk.file_ids, disk.unverified_ids = file_ids, unverified_ids
         disk.inventory_time, disk.unanswered_time = inventory.requested_time, math.inf
         disk.problem = inventory.problem
