@@ -145,3 +145,16 @@ async def test_forced_recovery_begins_a_history_in_every_log(three_members):
         assert all(epoch > RECOVERY_EPOCH_INCREMENT for epoch, _ in positions)
         batches = [await read_batches(log) for log in logs.values()]
     assert batches == [[create_batch(0)], [create_batch(1)], []]
+
+
+@pytest.mark.parametrize("history_number", [0, 1_800_000_000])
+async def test_log_of_an_added_cell_begins_in_the_history_of_the_root(
+    single_member, logs, history_number
+):
+    first_epoch = history_number * RECOVERY_EPOCH_INCREMENT
+    async with create_etcd_client(single_member.get_config("node0")) as client:
+        await snapshots.install_seed(client, Seed(1, first_epoch + 7, b"root"))
+    assert await logs[1].load() == (None, 0)
+    assert await acquire_log(logs[1]) == (first_epoch + 1, 0)
+    await logs[1].load()
+    assert (await logs[1].read(0)).epoch == first_epoch + 1

@@ -105,8 +105,3 @@ def test_four_of_five_restart_during_growth_with_a_disk_from_three_voters() -> N
     """With its own log, a could elect the absent b, as a majority of the first three voters."""
     groups = list_safe_groups(create_reports_during_growth(), create_nodes("abcde"))
     assert groups == [Group(("c", "d"), copies=(("a", 1),), source_name="c")]
-
-
-def test_recovery_during_growth_resumes_the_highest_logs() -> None:
-    groups = list_safe_groups(create_reports_during_growth(), create_nodes("abcde"), is_forced=True)
-    assert [group.resumed_names for group in groups] == [("c", "d", "a")]

@@ -12,7 +12,7 @@ from lomara.config import ETCD_PEER_PORT
 from lomara.consensus.client import EtcdClient
 from lomara.consensus.endpoints import get_client_url
 from lomara.consensus.keys import PREFIX
-from lomara.consensus.log import LeadershipLost, LogCompacted
+from lomara.consensus.log import RECOVERY_EPOCH_INCREMENT, LeadershipLost, LogCompacted
 from lomara.consensus.messages import get_range
 from lomara.deployment.membership import connect_operator
 from lomara.protocol.errors import LomaraError
@@ -130,6 +130,34 @@ async def test_forced_recovery_of_a_majority_keeps_the_last_write(etcd: EtcdClus
     async with connect_operator(etcd.local.directory) as operator:
         assert await operator.recover_quorum() == ["node2"]
     assert await etcd.read("node0") == [b"acknowledged"]
+
+
+async def test_forced_recovery_of_a_majority_with_an_old_disk_starts_a_history(
+    etcd: EtcdCluster, tmp_path: Path
+) -> None:
+    await etcd.commit("node0", b"kept")
+    etcd.kill("node1", "node2")
+    copy_disk(etcd.get_directory("node1"), tmp_path / "image")
+    etcd.start("node1", "node2")
+    await etcd.wait_for_voters(*etcd.names)
+    etcd.kill("node2")
+    async with etcd.open_log("node0") as stale_log:
+        epoch, index = await acquire_log(stale_log)
+        await stale_log.append(epoch, index + 1, b"lost")
+        etcd.kill("node0", "node1")
+        roll_back_disk(etcd.get_directory("node1"), tmp_path / "image")
+        etcd.start("node1", "node2")
+        await etcd.wait_for_advice("node1", "waiting for node0,")
+        async with connect_operator(etcd.local.directory) as operator:
+            assert await operator.recover_quorum() == ["node0"]
+            statuses = await operator.get_member_statuses()
+        assert [x.state for x in statuses.values() if x] == ["voter", "voter"]
+        await etcd.commit("node1", b"new")
+        with pytest.raises(LogCompacted):  # It has applied another batch at that index.
+            await stale_log.read(index + 1)
+    assert await etcd.read("node2") == [b"kept", b"new"]
+    async with etcd.open_log("node2") as log:
+        assert (await acquire_log(log))[0] >= epoch + RECOVERY_EPOCH_INCREMENT
 
 
 async def test_members_agree_after_a_forced_recovery(etcd: EtcdCluster) -> None:

@@ -128,6 +128,8 @@ class IngestWorker(ABC, Generic[_Context, _Sums]):
 
     def on_link_opened(self, is_new_session: bool) -> None:
         self._control.reset_connections(is_new_session)
+        if is_new_session:
+            self._uploads.forget_answers()
         self._sums.repeat_reports()
         self._context.resolver.repeat_requests()
         self._context.link.send_report(link.SpoolChanged(self._info.spool_bytes))

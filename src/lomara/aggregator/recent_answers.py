@@ -33,6 +33,9 @@ class RecentAnswers:
         entry = self._entries.get(lease_id)
         return entry[1] if entry else None
 
+    def clear(self) -> None:
+        self._entries.clear()
+
     def record_answer(self, answer: Answer) -> None:
         """Also forget those that are older than RETENTION_SECONDS."""
         entries, now = self._entries, time.monotonic()

@@ -191,6 +191,10 @@ class UploadReceiver:
         # Bounds the spool files that are in memory at once.
         self._validations = asyncio.Semaphore(COMPUTE_THREAD_COUNT)
 
+    def forget_answers(self) -> None:
+        """Call at a new session, which may be in a history that has lost those receipts."""
+        self._recent_answers.clear()
+
     async def handle_upload(self, connection: Connection, ticket: Ticket, request: Upload) -> None:
         if await self._send_known_outcome(connection, ticket, request.answer_on_control):
             return

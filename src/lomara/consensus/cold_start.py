@@ -19,6 +19,7 @@ logger = logging.getLogger(__name__)
 PREPARE_SECONDS = 5.0  # Added to the start timeout, for each request.
 RECOVERY_START_SECONDS = 15.0
 FORCED_START_SECONDS = 120.0
+REJOIN_SECONDS = 30.0
 POLL_INTERVAL_SECONDS = 0.1
 
 # Returns a number above its argument and above every number that it has returned.
@@ -40,29 +41,11 @@ class ColdStart:
 
     async def restart(self, start_timeout: Backoff) -> bool:
         """Try each safe group. True if one has a quorum. Each timeout advances start_timeout."""
-        return await self._try_groups(start_timeout, None)
-
-    async def recover(
-        self, allocate_number: AllocateNumber, cluster: ClusterConfig | None = None
-    ) -> None:
-        """Force a quorum among the reachable nodes. May lose writes. Raises `unavailable`.
-
-        `cluster` replaces an earlier node list in the log of a sole survivor.
-        """
-        # A surviving majority loses nothing unless one of its disks is old.
-        start_timeout = Backoff(RECOVERY_START_SECONDS, FORCED_START_SECONDS)
-        if not await self._try_groups(start_timeout, allocate_number):
-            await self._force_sole_voter(allocate_number, cluster)
-
-    async def _try_groups(
-        self, start_timeout: Backoff, allocate_number: AllocateNumber | None
-    ) -> bool:
-        is_forced = allocate_number is not None
         failed_groups: set[frozenset[str]] = set()
         while True:
-            timeout = FORCED_START_SECONDS if is_forced else PREPARE_SECONDS + start_timeout.seconds
-            has_all_answers = await self._prepare_nodes(timeout, is_forced)
-            groups = list_safe_groups(self.reports, self._nodes, is_forced=is_forced)
+            timeout = PREPARE_SECONDS + start_timeout.seconds
+            has_all_answers = await self._prepare_nodes(timeout, is_forced=False)
+            groups = list_safe_groups(self.reports, self._nodes)
             group = next((x for x in groups if frozenset(x.names) not in failed_groups), None)
             if group is None:
                 if not has_all_answers:
@@ -70,21 +53,43 @@ class ColdStart:
                 await self._release_nodes()
                 return False
             history = select_history(self.reports.values())
-            if allocate_number:
-                history = history._replace(recovery_number=allocate_number(history.last_number))
             ranks = self._get_ranks(history)
             logger.info("cold start", extra={"group": sorted(group.names), "disks": ranks})
-            if not await self._start_group(group, history, timeout) and is_forced:
-                await self._release_nodes()
-                raise LomaraError("unavailable", f"one of {sorted(group.names)} refused to start")
+            await self._start_group(group, history, timeout)
             if await self._wait_for_voter(group.names, start_timeout):
                 return True
             failed_groups.add(frozenset(group.names))
 
+    async def recover(
+        self, allocate_number: AllocateNumber, cluster: ClusterConfig | None = None
+    ) -> None:
+        """Force a quorum among the reachable nodes. May lose writes. Raises `unavailable`.
+
+        `cluster` replaces an earlier node list in the log of the first voter.
+        """
+        await self._prepare_nodes(FORCED_START_SECONDS, is_forced=True)
+        if list_safe_groups(self.reports, self._nodes) and await self.restart(
+            Backoff(RECOVERY_START_SECONDS, FORCED_START_SECONDS)
+        ):
+            return  # No write was lost, so the history continues.
+        # Even a majority can lack a write, if one of its disks is old, and no disk shows that.
+        await self._force_sole_voter(allocate_number, cluster)
+        await self._wait_for_rejoins()
+
+    async def _wait_for_rejoins(self) -> None:
+        """Give the other survivors time to vote. `lomara cluster members` shows one that fails."""
+        nodes = [self._reachable_nodes[name] for name in self.reports]
+        deadline = time.monotonic() + REJOIN_SECONDS
+        while time.monotonic() < deadline:
+            statuses = await self._supervisors.get_statuses(nodes)
+            if sum(status.state == "voter" for status in statuses.values()) == len(nodes):
+                return
+            await asyncio.sleep(POLL_INTERVAL_SECONDS)
+
     async def _force_sole_voter(
         self, allocate_number: AllocateNumber, cluster: ClusterConfig | None
     ) -> None:
-        """Make the node with the highest log, or else with a restore's seed, the only voter."""
+        """Start a history on the node with the highest log, or else with a restore's seed."""
         await self._prepare_nodes(FORCED_START_SECONDS, is_forced=True)
         history = select_history(self.reports.values())
         ranks = self._get_ranks(history)
@@ -143,15 +148,14 @@ class ColdStart:
     async def _release_nodes(self) -> None:
         await self._supervisors.release(self._reachable_nodes.values(), Release(self._attempt_id))
 
-    async def _start_group(self, group: Group, history: History, timeout: float) -> bool:
+    async def _start_group(self, group: Group, history: History, timeout: float) -> None:
         if group.copies and not await self._copy_logs(group, history, timeout):
-            return False
+            return
         # Members that bootstrap simultaneously wait a second for each other's answer.
         for name in group.names:
             request = Start(self._attempt_id, history)
             if not await self._supervisors.start([self._reachable_nodes[name]], request, timeout):
-                return False
-        return True
+                return
 
     async def _copy_logs(self, group: Group, history: History, timeout: float) -> bool:
         """Return whether every copy succeeded. Their source must not start before."""

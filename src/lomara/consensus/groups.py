@@ -63,16 +63,11 @@ def list_diverged_nodes(reports: Mapping[str, DiskReport]) -> list[str]:
     return names if len(names) > len(reports) // 2 else []
 
 
-def list_safe_groups(
-    reports: Mapping[str, DiskReport], nodes: Sequence[NodeSpec], *, is_forced: bool = False
-) -> list[Group]:
-    """Return the groups that can elect a leader, but none that lacks a committed write, best first.
-
-    With is_forced, the nodes without a report are off, and the writes that only they hold may go.
-    """
-    if not reports or (list_diverged_nodes(reports) and not is_forced):
+def list_safe_groups(reports: Mapping[str, DiskReport], nodes: Sequence[NodeSpec]) -> list[Group]:
+    """Return the groups that can elect a leader, but none that lacks a write, best first."""
+    if not reports or list_diverged_nodes(reports):
         return []
-    return _Disks(reports, nodes, is_forced).list_groups()
+    return _Disks(reports, nodes).list_groups()
 
 
 class _Voter(NamedTuple):
@@ -83,12 +78,9 @@ class _Voter(NamedTuple):
 
 
 class _Disks:
-    def __init__(
-        self, reports: Mapping[str, DiskReport], nodes: Sequence[NodeSpec], is_forced: bool
-    ) -> None:
+    def __init__(self, reports: Mapping[str, DiskReport], nodes: Sequence[NodeSpec]) -> None:
         self._reports = reports
         self._nodes = nodes
-        self._is_forced = is_forced
         self._absent_names = {node.name for node in nodes} - reports.keys()
         history = select_history(reports.values())
         self._disks = {
@@ -113,7 +105,7 @@ class _Disks:
         groups: dict[frozenset[str], Group] = {}
         for leader in self._sort_by_rank(self._voter_lists):
             for group in self._list_resumed_groups(leader):
-                if self._is_safe(leader, group) or self._is_best_available(group):
+                if self._is_safe(leader, group):
                     groups.setdefault(frozenset(group.names), group)
         for group in self._list_copy_groups():
             groups.setdefault(frozenset(group.names), group)
@@ -319,15 +311,3 @@ class _Disks:
 
     def _list_candidates(self) -> list[str]:
         return [name for name in self._voter_lists if self._can_campaign(name)]
-
-    def _is_best_available(self, group: Group) -> bool:
-        """Whether a majority of the disks survives, and only the highest voter's log can win."""
-        if not self._is_forced or len(self._disks) <= len(self._nodes) // 2:
-            return False
-        candidates = self._list_candidates()
-        return not any(
-            self._is_ahead(other, name)
-            for name in set(group.names).intersection(candidates)
-            if self._count_missing_votes(name, self._voter_lists[name][0], group) == 0
-            for other in candidates
-        )

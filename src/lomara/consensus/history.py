@@ -12,9 +12,9 @@ _FILE_NAMES = ("history-id", "generation", "recovery-number")  # The fields of H
 class History(NamedTuple):
     """`id` and recovery_number come from one increasing sequence of at least the Unix time."""
 
-    id: int = 0  # Of the restore, or the recovery from a minority, that began the history.
-    generation: int = 0  # The number of recoveries from a minority that precede this log.
-    recovery_number: int = 0  # Of the last recovery from a majority, which continued the history.
+    id: int = 0  # Of the restore or the forced recovery that began the history.
+    generation: int = 0  # The number of forced recoveries that precede this log.
+    recovery_number: int = 0  # Of the last recovery by which an earlier release continued it.
 
     @property
     def last_number(self) -> int:

@@ -94,6 +94,8 @@ class ReplicatedLog:
     async def load(self) -> tuple[bytes | None, int]:
         """Return the latest snapshot and the index of the last batch in it, or (None, 0)."""
         await self._install_seed()
+        if self._config.cell != ROOT_CELL:
+            await self._join_history()
         generation = decode_generation(await self._client.get(GENERATION_KEY, READ_TIMEOUT_SECONDS))
         snapshot = await self._snapshots.load()
         self._generation = generation
@@ -142,6 +144,20 @@ class ReplicatedLog:
                 raise LomaraError("corrupt", message) from error
             await install_seed(self._client, seed)
         self._seed_path.unlink(missing_ok=True)
+
+    async def _join_history(self) -> None:
+        """Begin the log of a cell that is added after a restore or a recovery in that history."""
+        reads = [get_key(self._keys.head), get_key(HEAD_KEY)]
+        result = await self._client.read(reads, READ_TIMEOUT_SECONDS)
+        if result.get_value(0):
+            return
+        if history_number := decode_head(result.get_value(1)).epoch // RECOVERY_EPOCH_INCREMENT:
+            head = Head(epoch=get_first_epoch(history_number, 0))
+            await self._client.write(
+                [compare_unchanged(self._keys.head, None)],
+                [put_key(self._keys.head, self._keys.encode_head(head))],
+                timeout=WRITE_TIMEOUT_SECONDS,
+            )
 
     async def save_snapshot(self, index: int, data: bytes) -> None:
         """Store the state after the committed batch `index`, unless a later snapshot exists."""

@@ -4,6 +4,7 @@ A task's name is free again after its deletion, and a restore sets every counter
 a name nor a counter identifies anything that outlives those events.
 """
 
+import hashlib
 import secrets
 
 # The ID of every task that was submitted before tasks had IDs. No later task gets it, so together
@@ -31,6 +32,7 @@ def get_history_id(sequence: int) -> int:
     return quotient if quotient in _HISTORY_IDS else FIRST_HISTORY_ID
 
 
-def create_history_id() -> int:
-    """A restored cluster knows nothing of the other histories of its backup, so this is random."""
-    return secrets.choice(_HISTORY_IDS)
+def compute_history_id(cluster_id: str, history_number: int) -> int:
+    """Return the same ID in every cell. Another cluster may restore a backup with that number."""
+    offset = int.from_bytes(hashlib.sha256(cluster_id.encode()).digest())
+    return _HISTORY_IDS[(offset + history_number) % len(_HISTORY_IDS)]

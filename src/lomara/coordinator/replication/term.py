@@ -26,7 +26,7 @@ from lomara.core.commands import (
 from lomara.leadership.controller import Controller
 from lomara.leadership.formats import encode_batch
 from lomara.protocol.errors import LomaraError
-from lomara.protocol.identifiers import create_history_id
+from lomara.protocol.identifiers import compute_history_id
 from lomara.protocol.link_pacing import get_frame_interval
 from lomara.protocol.versions import MAX_CLUSTER_VERSION
 
@@ -191,8 +191,11 @@ class Term:
         """Lead until the log refuses an append. `index` is that of the last applied batch."""
         if self._controller.state.is_root and not self._controller.state.leader:  # An empty log.
             self._controller.apply(SetClusterVersion(MAX_CLUSTER_VERSION))
+        history_number = epoch // RECOVERY_EPOCH_INCREMENT
+        history_id = compute_history_id(self._config.cluster.cluster_id, history_number)
         if epoch - self._controller.state.epoch >= RECOVERY_EPOCH_INCREMENT:
-            self._controller.apply(RestoreBackup(create_history_id()))
+            self._controller.apply(RestoreBackup(history_id))
+        self._controller.cells.has_shared_history = self._controller.state.history_id == history_id
         self._controller.start_epoch(epoch, self._config.name)
         # The file may be outdated, so only follow_copy_count lowers copy_count or changes zones.
         if self._controller.state.copy_count < (copy_count := self._config.cluster.copy_count):

@@ -6,12 +6,13 @@ boxes that this state has never seen. The new history counts both in a range of 
 
 from lomara.core.boxes.connections import end_session
 from lomara.core.boxes.receipts import archive_receipts
+from lomara.core.cells.messages import SiteExported
 from lomara.core.context import Context
 from lomara.core.leases.lifecycle import release_lease, revoke_lease
 from lomara.core.rounds.sealing import create_round
-from lomara.core.state import ClusterState
+from lomara.core.state import Box, ClusterState
 from lomara.protocol.box import Release
-from lomara.protocol.identifiers import COUNTER_RANGE
+from lomara.protocol.identifiers import COUNTER_RANGE, get_history_id
 
 
 def start_history(context: Context, history_id: int | None) -> None:
@@ -31,13 +32,29 @@ def start_history(context: Context, history_id: int | None) -> None:
         state.sequence_floor = history_id * COUNTER_RANGE
         _renumber_rounds(state)
     for box in state.boxes.values():
-        archive_receipts(state, box, box.next_sequence)
         if history_id is None:
-            box.next_sequence += COUNTER_RANGE
+            _renumber_leases(state, box, box.next_sequence + COUNTER_RANGE)
         else:
-            box.next_sequence = state.sequence_floor + 1
-        box.receipt_floor = box.next_sequence - 1
-        box.rejections.clear()
+            _renumber_leases(state, box, state.sequence_floor + 1)
+
+
+def renumber_moving_site(state: ClusterState, message: SiteExported) -> None:
+    """Bring the boxes that were between two cells when the history started into it.
+
+    All cells must have state.history_id. This changes only `message`.
+    """
+    exported = ClusterState(state.copy_count, receipt_archives=message.receipt_archives)
+    for box in message.boxes:
+        if get_history_id(box.next_sequence) != state.history_id:
+            _renumber_leases(exported, box, state.sequence_floor + 1)
+    if get_history_id(message.sequence_floor) != state.history_id:
+        message.sequence_floor = state.sequence_floor
+
+
+def _renumber_leases(state: ClusterState, box: Box, next_sequence: int) -> None:
+    archive_receipts(state, box, box.next_sequence)
+    box.next_sequence, box.receipt_floor = next_sequence, next_sequence - 1
+    box.rejections.clear()
 
 
 def _renumber_rounds(state: ClusterState) -> None:

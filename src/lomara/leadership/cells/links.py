@@ -7,6 +7,8 @@ from dataclasses import dataclass
 import msgspec
 
 from lomara.core.boxes.table import BoxTable
+from lomara.core.cells.messages import SiteExported
+from lomara.core.cluster.restore import renumber_moving_site
 from lomara.core.commands import ApplyMessages, Command, CompleteRound, SetRemoteCounts
 from lomara.core.state import ClusterState
 from lomara.leadership.cells.frames import CellFrame
@@ -24,6 +26,8 @@ MAX_CLOCK_DRIFT = 1e-3
 
 _encoder = msgspec.msgpack.Encoder()
 _decoder = msgspec.msgpack.Decoder(CellFrame)
+_field_decoder = msgspec.msgpack.Decoder(list[msgspec.Raw])  # The first field is the tag.
+_SITE_EXPORTED_TAG = msgspec.Raw(_encoder.encode(SiteExported.__struct_config__.tag))
 
 
 @dataclass
@@ -52,6 +56,9 @@ class CellLinks:
         self.root = RootPlanner(state)
         self._writer = ReportWriter(state, box_table)
         self._complete_jobs: set[str] = set()
+        # Whether a restore or a recovery gave all cells this one's history_id. Release 0.5.0 drew
+        # one for each cell, so a lease ID of another range may be current there.
+        self.has_shared_history = False
 
     @property
     def cluster_fleet(self) -> ClusterFleet | None:
@@ -105,6 +112,8 @@ class CellLinks:
         max_offset = link.time_offset + MAX_CLOCK_DRIFT * (state.time - link.receive_time)
         link.time_offset, link.receive_time = min(state.time - frame.time, max_offset), state.time
         messages = frame.messages[repeated_count:]
+        if self.has_shared_history:
+            messages = list(map(self._renumber_leases, messages))
         acknowledged_sequence = max(frame.applied_sequence, record.acknowledged_sequence)
         if messages or acknowledged_sequence > record.acknowledged_sequence:
             self._apply(ApplyMessages(peer, acknowledged_sequence, messages, link.time_offset))
@@ -114,6 +123,14 @@ class CellLinks:
         if frame.reports:
             is_urgent |= self.root.record_reports(peer, frame.reports)
         return is_urgent
+
+    def _renumber_leases(self, data: bytes) -> bytes:
+        """The log gets the changed message, so that a replica of any release applies it."""
+        if _field_decoder.decode(data)[0] != _SITE_EXPORTED_TAG:
+            return data
+        message = msgspec.msgpack.decode(data, type=SiteExported)
+        renumber_moving_site(self._state, message)
+        return _encoder.encode(message)
 
     def select_complete_rounds(self, commands: list[CompleteRound]) -> Iterable[CompleteRound]:
         """Of the rounds that lack no box of this cell, return those that this leader seals."""
