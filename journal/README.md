@@ -13,6 +13,8 @@ A file describes the commit that it names, and [the docs](../docs/architecture.m
 - [Versions and rolling upgrades](versions.md)
 - [The log keeps commands, not effects](effect-log.md)
 - [Task IDs and history IDs](identity.md)
+- [One path to a new history](histories.md)
+- [Late reports of new blobs](late-reports.md)
 - [Cancelling a stalled membership change](membership-lock.md)
 - [Demoting an absent coordinator](demotion.md)
 

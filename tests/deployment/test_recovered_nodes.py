@@ -139,8 +139,7 @@ async def test_recovery_from_a_majority_keeps_the_latest_node_list(
     await etcd.wait_for_voters("node1", "node2")
     membership = await etcd.read_membership("node2")
     assert membership.stored_cluster
-    # On an overloaded machine the majority can time out, and the sole voter takes the larger list.
-    assert membership.cluster == (latest if is_applied or membership.generation else initial)
+    assert membership.cluster == (latest if is_applied else initial)
     assert await etcd.read("node2") == [b"confirmed"]
 
 

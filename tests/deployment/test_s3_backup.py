@@ -11,6 +11,7 @@ from support.s3 import BUCKET, run_s3_server
 from support.waiting import wait_until
 
 from lomara.client import Client
+from lomara.core.cells.state import Peer
 from lomara.core.state import ClusterState, StoredBlob
 from lomara.deployment.backup import create_backup
 from lomara.deployment.local import LocalCluster
@@ -115,6 +116,51 @@ def test_prune_keeps_shared_blobs_complete_backups_and_foreign_objects(repositor
     assert repository.list_names() == [complete, incomplete]
     assert not any(map(repository.find_damaged_keys, repository.list_manifests()))
     assert repository.bucket.read_object("blobs/notes.txt") == b"someone else's"
+
+
+@pytest.mark.parametrize("damage", ["deleted", "corrupt", "cell"])
+def test_backup_that_cannot_be_restored_displaces_no_other(repository, damage):
+    oldest, intact = save_backup(repository, b"oldest"), save_backup(repository, b"old")
+    with repository.start_backup() as writer:
+        state = write_blobs(writer, b"new")
+        if damage == "cell":
+            state.peers, state.active_cells = {1: Peer()}, (1,)
+            writer.finish([encode_snapshot(state, b"")], state)
+    (blob,) = state.blobs.values()
+    if damage == "deleted":
+        repository.bucket.delete_object(f"blobs/{blob.id}.{blob.digest}")
+        assert repository.count_missing_blobs(repository.list_manifests()) == [0, 0, 1]
+    elif damage == "corrupt":
+        repository.bucket.write_object(f"blobs/{blob.id}.{blob.digest}", b"wen")
+
+    assert repository.prune(1).backup_names == [oldest]
+    assert repository.find_damaged_keys(repository.load_manifest(intact)) == []
+    assert run_lomara("backups", "verify", repository.bucket.url).returncode == 1
+
+
+def test_damaged_manifest_affects_only_its_backup_and_a_prune_that_would_keep_it(repository):
+    names = [save_backup(repository, content) for content in (b"0", b"1", b"2")]
+    repository.bucket.write_object(f"backups/{names[1]}.json", b'{"format_vers')
+
+    result = run_lomara("backups", "list", repository.bucket.url, "--json")
+    assert [row["name"] for row in json.loads(result.stdout)] == [names[0], names[2]]
+    assert f"{names[1]}.json is damaged" in result.stderr
+    assert repository.select_manifest(None).name == names[2]
+    with pytest.raises(LomaraError, match="nothing was pruned"):
+        repository.prune(2)
+    assert repository.prune(1).backup_names == names[:2]
+
+    latest = save_backup(repository, b"3")
+    repository.bucket.write_object(f"backups/{latest}.json", b"")
+    with pytest.raises(LomaraError, match="That is the latest backup"):
+        repository.select_manifest(None)
+
+
+def test_backup_of_a_later_release_is_never_pruned(repository):
+    names = [save_backup(repository, content) for content in (b"0", b"1")]
+    repository.bucket.write_object(f"backups/{names[0]}.json", b'{"format_version": 2}')
+    with pytest.raises(LomaraError, match="of a later release"):
+        repository.prune(1)
 
 
 def test_prune_is_refused_during_a_backup_until_its_lock_expires(repository, monkeypatch):

@@ -103,6 +103,7 @@ class Worker(IngestWorker[WorkerContext, HoldingSumWriter]):
         self._context.tasks.start(
             self._context.blobs.run_probes(self._context.link.get_cluster_time)
         )
+        self._context.tasks.start(self._context.blobs.run_disk_checks())
         if self._index == 0:
             self._context.tasks.start(self._context.blobs.run_scrub())
             self._context.tasks.start(self._context.blobs.watch_directory())
@@ -158,6 +159,7 @@ class Worker(IngestWorker[WorkerContext, HoldingSumWriter]):
             blobs.is_slow_without_work,
             is_stopping=self._context.is_stopping,
             upload_count=self._count_drain_uploads(),
+            disk_problem=blobs.disk_problem,
         )
 
     def _count_drain_uploads(self) -> int | None:

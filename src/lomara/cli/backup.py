@@ -66,9 +66,15 @@ def list_backups(
     url: UrlArgument, endpoint_url: EndpointOption = None, as_json: JsonOption = False
 ) -> None:
     """List the backups, oldest first."""
+    repository = _open_repository(url, endpoint_url)
+    manifests, errors = repository.scan_manifests()
+    for error in errors.values():
+        print_warning(error.message)
     rows = [
-        (x.name, x.cluster_id, x.task_count, sum(x.blob_sizes.values()), x.missing_blob_count)
-        for x in _open_repository(url, endpoint_url).list_manifests()
+        (x.name, x.cluster_id, x.task_count, sum(x.blob_sizes.values()), missing_count)
+        for x, missing_count in zip(
+            manifests, repository.count_missing_blobs(manifests), strict=True
+        )
     ]
     if as_json:
         keys = ("name", "cluster_id", "task_count", "size", "missing_blob_count")
@@ -93,18 +99,14 @@ def verify_backup(
             f"backup {manifest.name} has {len(keys)} missing or corrupt objects. Delete them, so "
             "that the next backup uploads those that the cluster still has:\n" + "\n".join(keys),
         )
-    if count := manifest.missing_blob_count:
-        raise LomaraError(
-            "not_found",
-            f"backup {manifest.name} lacks {count} blobs that the cluster could not read",
-        )
+    repository.check_snapshots(manifest)
     print(f"Backup {manifest.name} is intact.")
 
 
 @app.command("prune")
 def prune_backups(
     url: UrlArgument,
-    keep: Annotated[int, typer.Option(help="The number of complete backups to keep.")],
+    keep: Annotated[int, typer.Option(help="The number of intact backups to keep and read.")],
     dry_run: Annotated[bool, typer.Option("--dry-run", help="Delete nothing.")] = False,
     endpoint_url: EndpointOption = None,
 ) -> None:

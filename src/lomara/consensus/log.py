@@ -9,7 +9,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from lomara.config import NodeConfig
+from lomara.config import ClusterConfig, NodeConfig
 from lomara.consensus.checksums import (
     LogCorrupt,
     extract_payload,
@@ -23,8 +23,15 @@ from lomara.consensus.corruption import (
 )
 from lomara.consensus.endpoints import create_etcd_client, get_client_url
 from lomara.consensus.history import ETCD_DIRECTORY_NAME, read_history
-from lomara.consensus.keys import GENERATION_KEY, HEAD_KEY, Head, LogKeys, parse_batch_key
-from lomara.consensus.membership import decode_generation
+from lomara.consensus.keys import (
+    CLUSTER_KEY,
+    GENERATION_KEY,
+    HEAD_KEY,
+    Head,
+    LogKeys,
+    parse_batch_key,
+)
+from lomara.consensus.membership import decode_cluster, decode_generation
 from lomara.consensus.messages import (
     KeyValue,
     compare_same_value,
@@ -162,6 +169,10 @@ class ReplicatedLog:
     async def save_snapshot(self, index: int, data: bytes) -> None:
         """Store the state after the committed batch `index`, unless a later snapshot exists."""
         await self._snapshots.save(index, data, self._generation)
+
+    async def read_node_list(self) -> ClusterConfig | None:
+        """Return None until the first change of the nodes."""
+        return decode_cluster(await self._client.get(CLUSTER_KEY, READ_TIMEOUT_SECONDS))
 
     async def read_snapshot_index(self) -> int:
         stored = await self._client.get(self._keys.snapshot, READ_TIMEOUT_SECONDS)

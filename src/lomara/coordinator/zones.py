@@ -28,7 +28,7 @@ def summarize_zones(
 
 
 def assess_zones(
-    zones: list[ZoneStatus], cluster: ClusterConfig, voters: Set[str]
+    zones: list[ZoneStatus], cluster: ClusterConfig, voters: Set[str], pending_change: str = ""
 ) -> list[ZoneStatus]:
     """Return `zones` with their verdicts. `voters` are the coordinators whose etcd member votes."""
     quorum_count = len(cluster.coordinators) // 2 + 1
@@ -47,7 +47,7 @@ def assess_zones(
                 "that an update needs"
             )
         if zone.confined_blob_count is None:
-            reasons.append("only a leader can count the copies")
+            reasons.append(pending_change or "only a leader can count the copies")
         elif zone.confined_blob_count:
             reasons.append(f"{zone.confined_blob_count} blobs have no confirmed copy outside it")
         assessed.append(replace(zone, can_be_lost=not reasons, reasons=reasons))

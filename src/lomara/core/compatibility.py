@@ -16,6 +16,11 @@ def _has_version_5(state: ClusterState) -> bool:
 # Blobs, receipts and histories.
 
 
+def has_user_record(state: ClusterState) -> bool:
+    """Whether state.user_serials is kept. Otherwise only the audit log has users' serials."""
+    return _has_version_5(state)
+
+
 # Operations across cells.
 
 

@@ -33,7 +33,7 @@ from lomara.deployment.backup_locations import (
     DirectorySource,
     DirectoryTarget,
 )
-from lomara.deployment.backup_snapshots import extract_snapshots
+from lomara.deployment.backup_snapshots import extract_snapshots, has_all_cells
 from lomara.deployment.blob_owners import describe_blobs
 from lomara.deployment.initialize import ClusterDirectory
 from lomara.deployment.node import LOCK_FILE_NAME, find_node_pid
@@ -80,14 +80,9 @@ def create_backup(client: Client, output: Path | BackupTarget) -> ClusterState:
     If the cluster cannot read some blobs, save the rest and then raise `unavailable`.
     """
     target = DirectoryTarget(output) if isinstance(output, Path) else output
-    route = routes.CREATE_SNAPSHOT
     failed_ids: set[str] = set()
     for attempt_count in range(1, MAX_ATTEMPT_COUNT + 1):
-        response = client.session.send(
-            route.method, route.format_path(), lambda reply: reply.read(), is_transfer=True
-        )
-        snapshots = extract_snapshots(response)
-        states = [decode_snapshot(snapshot)[0] for snapshot in snapshots]
+        snapshots, states = _fetch_snapshots(client)
         errors = _download_blobs(client, states, target)
         # A leader postpones deletions during a backup, but its successor does not know of it.
         # So a blob is unreadable only if a later snapshot also references it.
@@ -107,6 +102,19 @@ def create_backup(client: Client, output: Path | BackupTarget) -> ClusterState:
             f"them. The first error: {next(iter(errors.values()))}",
         )
     return state
+
+
+def _fetch_snapshots(client: Client) -> tuple[list[bytes], list[ClusterState]]:
+    route = routes.CREATE_SNAPSHOT
+    for _ in range(MAX_ATTEMPT_COUNT):
+        response = client.session.send(
+            route.method, route.format_path(), lambda reply: reply.read(), is_transfer=True
+        )
+        snapshots = extract_snapshots(response)
+        states = [decode_snapshot(snapshot)[0] for snapshot in snapshots]
+        if has_all_cells(states):
+            return snapshots, states
+    raise LomaraError("unavailable", "cells were added during each attempt; repeat the backup")
 
 
 def _download_blobs(

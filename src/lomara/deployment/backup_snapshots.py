@@ -55,13 +55,31 @@ def write_snapshots(directory: Path, snapshots: list[bytes]) -> None:
         BlobStore(directory).write(blob, memoryview(snapshot))
 
 
+def has_all_cells(states: list[ClusterState]) -> bool:
+    """A cell that is added during a backup can be in the root's state, yet have no snapshot."""
+    return all(cell < len(states) for cell in states[ROOT_CELL].peers)
+
+
+def drop_missing_cells(states: list[ClusterState], location: str) -> None:
+    """Repair such a backup of release 0.5.0, or raise `not_found` if it lacks a cell's data.
+
+    A cell has none until it gets a site, and the restored root adds it again.
+    """
+    root = states[ROOT_CELL]
+    for cell in [cell for cell in root.peers if cell >= len(states)]:
+        if cell in root.active_cells:
+            raise LomaraError(
+                "not_found", f"{location} is not a complete backup: it lacks cell {cell}"
+            )
+        del root.peers[cell]
+
+
 def read_snapshots(directory: Path) -> list[tuple[ClusterState, bytes]]:
     """Return each cell's state and saved scheduler."""
-
-    def read_snapshot(cell: int) -> tuple[ClusterState, bytes]:
-        if not (directory / get_snapshot_id(cell)).exists():
-            raise LomaraError("not_found", f"{directory} is not a complete backup")
-        return decode_snapshot(bytes(BlobReader(directory).read(get_snapshot_id(cell))))
-
-    root = read_snapshot(ROOT_CELL)
-    return [root, *map(read_snapshot, sorted(root[0].peers))]
+    snapshots: list[tuple[ClusterState, bytes]] = []
+    while (directory / (snapshot_id := get_snapshot_id(len(snapshots)))).exists():
+        snapshots.append(decode_snapshot(bytes(BlobReader(directory).read(snapshot_id))))
+    if not snapshots:
+        raise LomaraError("not_found", f"{directory} is not a complete backup")
+    drop_missing_cells([state for state, _ in snapshots], str(directory))
+    return snapshots

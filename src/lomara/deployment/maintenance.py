@@ -28,6 +28,8 @@ def list_stop_blockers(status: ClusterStatus) -> list[str]:
     """Return why it is not safe to stop any one node now. A draining node may be down."""
     if not status.has_all_leaders:
         return ["the cluster, or one of its cells, has no leader"]
+    if status.pending_change:
+        return [status.pending_change]
     used_nodes = [node for node in status.nodes if not node.draining]
     blockers = list(filter(None, map(_describe_unready_node, used_nodes)))
     if count := status.under_replicated_blob_count:

@@ -101,9 +101,10 @@ def drain_node(
             last_copy_count += former_copy_count
         if status.leader and any(not node.draining for node in nodes):
             raise LomaraError("conflict", f"the drain of {name} was undone before it ended")
-        if pending_count or not status.has_all_leaders:
+        if pending_count or status.pending_change or not status.has_all_leaders:
             if elapsed_seconds > timeout:
                 problems = [f"{x.name}: {x.problem}." for x in status.nodes if x.problem]
+                problems += [f"{status.pending_change}."] if status.pending_change else []
                 raise LomaraError(
                     "unavailable",
                     f"{pending_count} blobs lack copies after {timeout:g} s; "

@@ -15,7 +15,7 @@ import secrets
 import ssl
 import tempfile
 from collections.abc import Iterator
-from datetime import timedelta
+from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from typing import Literal
 
@@ -174,7 +174,13 @@ def finish_rotation(directory: ClusterDirectory, cluster: ClusterConfig, *, forc
 def fetch_outdated_certificates(directory: ClusterDirectory) -> OutdatedCertificates:
     with Client(directory.operator_directory) as client:
         prefix = Authority.load(directory.client_authority_path).serial_prefix
-        return client.admin.list_outdated_certificates(prefix)
+        outdated = client.admin.list_outdated_certificates(prefix)
+    if outdated.user_record_start:
+        old_authority = load_certificates(directory.client_authority_path)[-1]
+        first_time = max(old_authority.not_valid_before_utc, datetime.now(UTC) - USER_LIFETIME)
+        if datetime.fromisoformat(outdated.user_record_start) < first_time:
+            outdated.user_record_start = None  # No earlier certificate is still valid.
+    return outdated
 
 
 def describe_outdated_certificates(outdated: OutdatedCertificates) -> list[str]:
@@ -182,12 +188,15 @@ def describe_outdated_certificates(outdated: OutdatedCertificates) -> list[str]:
     descriptions = []
     for kind, names in (
         ("boxes", sites),
+        ("offline boxes", outdated.unseen_boxes),
         ("gateways", outdated.gateways),
         ("users", outdated.users),
     ):
         if names:
             others = ", ..." if len(names) > _MAX_LISTED_COUNT else ""
             descriptions.append(f"{kind} {', '.join(names[:_MAX_LISTED_COUNT])}{others}")
+    if start := outdated.user_record_start:
+        descriptions.append(f"any user certified before {start}, of whom there is no record")
     return descriptions
 
 

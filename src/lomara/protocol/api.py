@@ -201,6 +201,7 @@ class ClusterStatus(Struct):
     # By software version. An offline box counts with its last one, and an offline gateway not.
     box_version_counts: dict[str, int] = {}
     gateway_version_counts: dict[str, int] = {}
+    pending_change: str = ""  # Why the counts may precede the last change of the nodes or zones.
 
     @property
     def has_all_leaders(self) -> bool:
@@ -650,6 +651,8 @@ class OutdatedCertificates(Struct):
     box_counts: dict[str, int]  # By site.
     gateways: list[str]  # With every offline one.
     users: list[str]
+    unseen_boxes: list[str] = []  # Enrolled, but without the record of a connection.
+    user_record_start: str | None = None  # ISO 8601. `users` may lack those certified before.
 
 
 class IssuedCertificate(Struct):

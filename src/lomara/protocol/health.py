@@ -13,3 +13,4 @@ class WorkerHealth(Record):
     is_stopping: bool = False  # It completes its work, and takes no more.
     # The uploads that are arriving or have no answer. None unless its node is draining.
     upload_count: int | None = None
+    disk_problem: str = ""  # Why its node's disk takes no copies. Other nodes may take them.

@@ -39,6 +39,7 @@ from lomara.storage.incoming_copy import IncomingCopy
 from lomara.storage.memory_cache import MemoryCache
 from lomara.storage.peers import BlobPeers, create_blob, get_response_timeout, get_transfer_timeout
 from lomara.storage.shared_cache import SharedCache
+from lomara.storage.write_monitor import WriteMonitor
 
 logger = logging.getLogger(__name__)
 
@@ -93,6 +94,7 @@ class NodeBlobs:
         self._is_slow_without_work = False
         self._unreported_times: list[float] = []  # Cluster times.
         self._store = BlobStore(self._get_blob_directory(config.cell))
+        self._writes = WriteMonitor(self._store)
         self._shared_cache = None
         if config.total_worker_count > 1:
             self._shared_cache = SharedCache(config.cache_directory, buffers, self._threads)
@@ -128,6 +130,7 @@ class NodeBlobs:
             "it stores blobs slowly; check its disk and its network" if is_slow else "",
             min(self._unreported_times, default=None),
             is_slow_without_work=self._is_slow_without_work,
+            disk_problem=self._writes.problem,
         )
 
     @contextlib.contextmanager
@@ -151,6 +154,16 @@ class NodeBlobs:
                     self._record_store_failure(error)
             elif self._overdue_bytes and not (self._slowness.is_slow or self._failures.message):
                 await self._probe_speed(get_cluster_time())
+
+    async def check_disk(self) -> None:
+        if not self._threads.is_stalled:  # get_health reports that.
+            with contextlib.suppress(TimeoutError):
+                await self._threads.run(self._writes.check_disk)
+
+    async def run_disk_checks(self) -> None:
+        while True:
+            await self.check_disk()
+            await asyncio.sleep(PROBE_INTERVAL_SECONDS)
 
     async def _probe_speed(self, cluster_time: float) -> None:
         """Remain slow unless a probe has the rate that the overdue blob needed."""
@@ -245,7 +258,11 @@ class NodeBlobs:
             ) from error
 
     async def write_copy(self, blob: Blob, data: memoryview) -> None:
-        await self._call_disk(partial(self._store.write, blob, data))
+        def write_file() -> None:
+            with self._writes.track_write(blob.size):
+                self._store.write(blob, data)
+
+        await self._call_disk(write_file)
         self.durable_bytes += blob.size
         self.memory_cache.add(blob.id, data)
 

@@ -39,6 +39,9 @@ class MemoryLog:
     async def save_snapshot(self, index: int, data: bytes) -> None:
         pass
 
+    async def read_node_list(self) -> None:
+        """The nodes never change."""
+
     async def read_snapshot_index(self) -> int:
         return 0
 

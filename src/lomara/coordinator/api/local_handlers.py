@@ -10,7 +10,7 @@ import aiohttp
 import msgspec
 from aiohttp import web
 
-from lomara.config import SUPERVISOR_PORT, UNSAVED_CLUSTER_PROBLEM, NodeConfig
+from lomara.config import SUPERVISOR_PORT, UNSAVED_CLUSTER_PROBLEM, ClusterConfig, NodeConfig
 from lomara.consensus.peers import SupervisorClient, read_advice
 from lomara.coordinator.api.access import can_access_site, can_access_tenant, check_revocation
 from lomara.coordinator.api.arrivals import ARRIVAL_TIME_KEY
@@ -37,11 +37,13 @@ from lomara.coordinator.dashboard.fleet import (
 )
 from lomara.coordinator.dashboard.recent_shares import ShareRecorder, ShareSample
 from lomara.coordinator.dashboard.tenants import list_tenants
+from lomara.coordinator.node_changes import UNREAD_LIST_PROBLEM, describe_pending_change
 from lomara.coordinator.replication.admission import Priority
 from lomara.coordinator.replication.driver import Driver
 from lomara.coordinator.replication.upgrade import describe_outdated_peers, list_outdated_nodes
 from lomara.coordinator.zones import assess_zones
 from lomara.protocol import api
+from lomara.protocol.cells import ROOT_CELL
 from lomara.protocol.clock import ClusterClock
 from lomara.protocol.errors import RETRYABLE_CODES, LomaraError
 from lomara.protocol.gateway_api import GatewayList, GatewayStatus
@@ -272,15 +274,24 @@ class LocalHandlers:
 
     async def describe_cluster(self, identity: Identity | None = None) -> api.ClusterStatus:
         names = [node.name for node in self._node.cluster.coordinators]
-        status, cell_statuses, probes, voters = await asyncio.gather(
+        status, cell_statuses, probes, voters, cluster = await asyncio.gather(
             self._summarize_cluster(identity),
             self.list_cell_statuses(),
             asyncio.gather(*map(self._probe_coordinator, names)),
             self.find_voters(),
+            self._find_node_list(),
         )
-        if self._forwarder.cells.list_cells():
-            add_cell_statuses(status, cell_statuses, self._node.cluster)
-        status.zones = assess_zones(status.zones, self._node.cluster, voters)
+        if status.leader and cluster:
+            status.pending_change = describe_pending_change(cluster, [status, *cell_statuses])
+        elif status.leader:
+            status.pending_change = UNREAD_LIST_PROBLEM
+        cluster = cluster or self._node.cluster
+        if cluster.cell_count > 1 and self._node.cell == ROOT_CELL:
+            add_cell_statuses(status, cell_statuses, cluster)
+        if status.pending_change:
+            for zone in status.zones:
+                zone.confined_blob_count = None
+        status.zones = assess_zones(status.zones, cluster, voters, status.pending_change)
         status.node = self._node.name
         probe_by_name = dict(zip(names, probes, strict=True))
         demoted_name = "" if all(probes) else await self._find_demoted_name()
@@ -307,6 +318,12 @@ class LocalHandlers:
             unreachable = [name for name in names if probe_by_name[name] is None]
             status.advice.insert(0, _describe_missing_quorum(self._node.name, names, unreachable))
         return status
+
+    async def _find_node_list(self) -> ClusterConfig | None:
+        try:
+            return await self._driver.read_node_list()
+        except LomaraError:
+            return None
 
     async def list_cell_statuses(self) -> list[api.ClusterStatus]:
         """Return those of the other cells whose leaders answer."""

@@ -4,7 +4,7 @@ import difflib
 from collections.abc import Collection
 
 from lomara.core.cluster.access_record import list_user_names
-from lomara.core.cluster.requests import MAX_AUDIT_ENTRY_COUNT
+from lomara.core.cluster.users import find_audit_start
 from lomara.core.state import ClusterState
 from lomara.protocol.errors import LomaraError
 from lomara.security.identity import FLEET, OPERATOR, Identity
@@ -27,7 +27,7 @@ def check_tenant_exists(state: ClusterState, tenant: str) -> None:
 
 
 def check_user_exists(state: ClusterState, user: str) -> None:
-    if len(state.audit_log) >= MAX_AUDIT_ENTRY_COUNT:
+    if find_audit_start(state):
         return  # The entry that created the user may have been dropped.
     users = {OPERATOR.name, FLEET.name, *state.revoked["user"], *list_user_names(state)}
     cause = ", but a forced recovery may have lost it" if state.recovered_positions else ""

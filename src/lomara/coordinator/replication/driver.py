@@ -8,7 +8,7 @@ from collections.abc import Callable
 from functools import partial
 from typing import TypeVar
 
-from lomara.config import NodeConfig
+from lomara.config import ClusterConfig, NodeConfig
 from lomara.consensus.checksums import LogCorrupt
 from lomara.consensus.log import LeadershipLost, LogCompacted, LogTail, ReplicatedLog
 from lomara.coordinator.replication.leader_probe import (
@@ -102,6 +102,10 @@ class Driver:
         if self._term is None or not self._term.is_active:
             raise LomaraError("no_quorum", f"no quorum: {self._config.name} does not lead")
         return self._term
+
+    async def read_node_list(self) -> ClusterConfig:
+        """Return the committed list, which cluster.toml follows with a delay."""
+        return await self._log.read_node_list() or self._config.cluster
 
     def record_link_request(self, node: str) -> None:
         self._link_request_times[node] = time.monotonic()

@@ -9,11 +9,11 @@ from typing import Literal, NamedTuple
 from msgspec import Struct
 from msgspec.structs import replace
 
+from lomara.core.cluster.users import CERTIFYING_ACTIONS
 from lomara.core.state import ClusterState, EnrolmentToken
 from lomara.protocol.site_api import SiteRules
 
 ACCESS_RECORD_FILE_NAME = "access.json"
-CERTIFYING_ACTIONS = ("create_user", "enrol_user", "renew_certificate")  # In the audit log.
 
 
 class LogPosition(NamedTuple):
@@ -68,7 +68,7 @@ def list_user_names(state: ClusterState) -> list[str]:
     actions = ("create_user_token", *CERTIFYING_ACTIONS)
     entries = (entry for entry in state.audit_log if entry.action in actions)
     names = {entry.target for entry in entries if not entry.actor.startswith("gateway:")}
-    return sorted(names.union(state.restored_user_names))
+    return sorted(names.union(state.restored_user_names, state.user_serials))
 
 
 def apply_access_rules(state: ClusterState, rules: AccessRules) -> None:

@@ -2,14 +2,17 @@
 
 import math
 
+from lomara.core.cluster.users import MAX_AUDIT_ENTRY_COUNT, extract_user_serials
+from lomara.core.compatibility import has_user_record
 from lomara.core.state import AuditEntry, ClusterState, Refusal
 
-MAX_AUDIT_ENTRY_COUNT = 10_000
 MAX_REFUSAL_COUNT = 10_000
 
 
 def record_audit(state: ClusterState, entry: AuditEntry) -> None:
     state.audit_log.append(entry)
+    if has_user_record(state):
+        state.user_serials |= extract_user_serials([entry])
     del state.audit_log[:-MAX_AUDIT_ENTRY_COUNT]
 
 

@@ -6,6 +6,7 @@ root can still receive messages that a cell sent under the earlier rules.
 
 from collections.abc import Callable
 
+from lomara.core.cluster.users import start_user_record
 from lomara.core.context import Context
 from lomara.core.evaluations.version_4.conversion import convert_evaluations
 
@@ -13,6 +14,7 @@ from lomara.core.evaluations.version_4.conversion import convert_evaluations
 _CONVERSIONS: dict[int, list[Callable[[Context], None]]] = {
     5: [
         convert_evaluations,
+        start_user_record,
     ],
 }
 

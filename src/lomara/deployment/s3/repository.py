@@ -11,15 +11,17 @@ import contextlib
 import re
 import secrets
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime
+from functools import partial
+from itertools import islice
 from typing import Literal, NamedTuple
 
 import msgspec
 
 from lomara.core.state import ClusterState, StoredBlob
-from lomara.deployment.backup_snapshots import get_snapshot_id
+from lomara.deployment.backup_snapshots import drop_missing_cells, get_snapshot_id
 from lomara.deployment.restored_access import find_backup_start
 from lomara.deployment.s3.bucket import Bucket
 from lomara.deployment.s3.locks import LOCK_DIRECTORY, Lock, hold_lock
@@ -48,6 +50,15 @@ class BackupManifest(msgspec.Struct):
     missing_blob_count: int  # Those that the cluster could not read.
 
 
+class _ManifestHeader(msgspec.Struct):
+    format_version: int
+
+
+class ManifestList(NamedTuple):
+    manifests: list[BackupManifest]  # Oldest first.
+    errors: dict[str, LomaraError]  # By name: `corrupt`, or `invalid` for a later format.
+
+
 class PruneResult(NamedTuple):
     backup_names: list[str]
     blob_count: int
@@ -68,6 +79,14 @@ def _read_checked_blob(bucket: Bucket, key: str) -> memoryview:
     if compute_digest(content) != key.rpartition(".")[2]:
         raise LomaraError("corrupt", f"{BLOB_DIRECTORY}{key} does not match its digest")
     return content
+
+
+def _read_snapshots(bucket: Bucket, manifest: BackupManifest) -> list[tuple[ClusterState, bytes]]:
+    contents = (_read_checked_blob(bucket, key) for key in manifest.snapshot_keys)
+    snapshots = [decode_snapshot(bytes(content)) for content in contents]
+    assert snapshots[ROOT_CELL][0].is_root
+    drop_missing_cells([state for state, _ in snapshots], f"backup {manifest.name}")
+    return snapshots
 
 
 def _list_blob_sizes(bucket: Bucket) -> dict[str, int]:
@@ -126,10 +145,7 @@ class BackupReader:
         self._sizes = _list_blob_sizes(bucket)
 
     def read_snapshots(self) -> list[tuple[ClusterState, bytes]]:
-        contents = (_read_checked_blob(self._bucket, key) for key in self._manifest.snapshot_keys)
-        snapshots = [decode_snapshot(bytes(content)) for content in contents]
-        assert snapshots[ROOT_CELL][0].is_root
-        return snapshots
+        return _read_snapshots(self._bucket, self._manifest)
 
     def has_blob(self, blob: StoredBlob) -> bool:
         return _get_blob_key(blob) in self._sizes
@@ -149,16 +165,42 @@ class Repository:
 
     def load_manifest(self, name: str) -> BackupManifest:
         key = f"{MANIFEST_DIRECTORY}{name}.json"
+        content, location = self.bucket.read_object(key), f"{self.bucket.url}/{key}"
         try:
-            return msgspec.json.decode(self.bucket.read_object(key), type=BackupManifest)
-        except msgspec.DecodeError as error:
-            raise LomaraError(
-                "corrupt", f"{self.bucket.url}/{key} is damaged, or of a later release: {error}"
-            ) from error
+            if (version := msgspec.json.decode(content, type=_ManifestHeader).format_version) > 1:
+                raise LomaraError("invalid", f"{location} has format {version}, of a later release")
+            manifest = msgspec.json.decode(content, type=BackupManifest)
+        except (msgspec.DecodeError, UnicodeDecodeError) as error:
+            raise LomaraError("corrupt", f"{location} is damaged: {error}") from error
+        if manifest.name != name:
+            raise LomaraError("corrupt", f"{location} is damaged: it names {manifest.name!r}")
+        return manifest
+
+    def scan_manifests(self) -> ManifestList:
+        def try_load(name: str) -> BackupManifest | LomaraError:
+            try:
+                return self.load_manifest(name)
+            except LomaraError as error:
+                if error.code not in ("corrupt", "invalid"):
+                    raise
+                return error
+
+        names = self.list_names()
+        with ThreadPoolExecutor(_THREAD_COUNT) as executor:
+            results = dict(zip(names, executor.map(try_load, names), strict=True))
+        return ManifestList(
+            [x for x in results.values() if isinstance(x, BackupManifest)],
+            {name: x for name, x in results.items() if isinstance(x, LomaraError)},
+        )
 
     def list_manifests(self) -> list[BackupManifest]:
-        with ThreadPoolExecutor(_THREAD_COUNT) as executor:
-            return list(executor.map(self.load_manifest, self.list_names()))
+        """Return the readable ones, oldest first."""
+        return self.scan_manifests().manifests
+
+    def count_missing_blobs(self, manifests: Sequence[BackupManifest]) -> list[int]:
+        """Count those that the cluster could not read, and those that the store no longer has."""
+        sizes = _list_blob_sizes(self.bucket).items()
+        return [x.missing_blob_count + len(x.blob_sizes.items() - sizes) for x in manifests]
 
     def select_manifest(self, name: str | None) -> BackupManifest:
         """Without a name, return the latest backup, if only one cluster has any."""
@@ -171,7 +213,13 @@ class Repository:
             )
         if name is not None:
             return self.load_manifest(name)
-        manifests = self.list_manifests()
+        manifests, errors = self.scan_manifests()
+        if error := errors.get(names[-1]):
+            raise LomaraError(
+                error.code,
+                f"{error.message}. That is the latest backup; choose another from "
+                "`lomara backups list` with --name",
+            )
         if len({manifest.cluster_id for manifest in manifests}) > 1:
             raise LomaraError(
                 "conflict",
@@ -192,8 +240,13 @@ class Repository:
                 time.sleep(_PRUNE_POLL_SECONDS)
             yield BackupWriter(self.bucket, name, lock)
 
-    def find_damaged_keys(self, manifest: BackupManifest) -> list[str]:
-        """Read every object of the backup, and return those that are missing or corrupt."""
+    def find_damaged_keys(
+        self, manifest: BackupManifest, results: dict[str, bool] | None = None
+    ) -> list[str]:
+        """Read every object of the backup, and return those that are missing or corrupt.
+
+        `results` has whether each object that an earlier call has read is damaged, by key.
+        """
 
         def is_damaged(key: str) -> bool:
             try:
@@ -204,11 +257,32 @@ class Repository:
                 return True
             return False
 
+        results = {} if results is None else results
+        keys = [key for key in manifest.blob_sizes if key not in results]
         with ThreadPoolExecutor(_THREAD_COUNT) as executor:
-            results = zip(
-                manifest.blob_sizes, executor.map(is_damaged, manifest.blob_sizes), strict=True
+            results.update(zip(keys, executor.map(is_damaged, keys), strict=True))
+        return [BLOB_DIRECTORY + key for key in manifest.blob_sizes if results[key]]
+
+    def check_snapshots(self, manifest: BackupManifest) -> None:
+        """Raise `not_found` unless the manifest lists every cell and blob that a restore needs."""
+        states = [state for state, _ in _read_snapshots(self.bucket, manifest)]
+        keys = {_get_blob_key(blob) for state in states for blob in state.blobs.values()}
+        if count := len(keys - manifest.blob_sizes.keys()):
+            raise LomaraError(
+                "not_found",
+                f"backup {manifest.name} lacks {count} blobs that the cluster could not read",
             )
-            return [BLOB_DIRECTORY + key for key, is_bad in results if is_bad]
+
+    def _is_restorable(self, manifest: BackupManifest, results: dict[str, bool]) -> bool:
+        if manifest.missing_blob_count or self.find_damaged_keys(manifest, results):
+            return False
+        try:
+            self.check_snapshots(manifest)
+        except LomaraError as error:
+            if error.code not in ("corrupt", "not_found"):
+                raise
+            return False
+        return True
 
     def prune(self, keep_count: int, *, is_dry_run: bool = False) -> PruneResult:
         """Keep each cluster's latest keep_count complete backups, and all that follow the first."""
@@ -240,22 +314,38 @@ class Repository:
         return result
 
     def _plan_prune(self, keep_count: int) -> tuple[PruneResult, list[str]]:
-        manifests = self.list_manifests()
-        if not manifests:  # The prefix may be mistyped, or its manifests lost.
+        manifests, errors = self.scan_manifests()
+        if not (manifests or errors):  # The prefix may be mistyped, or its manifests lost.
             raise LomaraError("not_found", f"{self.bucket.url} has no backup; nothing was pruned")
-        expired_names = select_expired_names(manifests, keep_count)
+        is_restorable = partial(self._is_restorable, results={})
+        expired_names = select_expired_names(manifests, keep_count, is_restorable, list(errors))
+        for name, error in errors.items():
+            if error.code != "corrupt" or name not in expired_names:
+                raise LomaraError(
+                    error.code,
+                    f"nothing was pruned, because any blob may belong to {name}: {error.message}. "
+                    "Repair or delete that object",
+                )
         used_keys = {key for x in manifests if x.name not in expired_names for key in x.blob_sizes}
         sizes = {key: x for key, x in _list_blob_sizes(self.bucket).items() if key not in used_keys}
         return PruneResult(expired_names, len(sizes), sum(sizes.values())), list(sizes)
 
 
-def select_expired_names(manifests: Sequence[BackupManifest], keep_count: int) -> list[str]:
-    """`manifests` are oldest first. Incomplete backups never displace complete ones."""
-    complete_counts: dict[str, int] = {}
-    expired_names = []
-    for manifest in reversed(manifests):
-        later_count = complete_counts.get(manifest.cluster_id, 0)
-        if later_count >= keep_count:
-            expired_names.append(manifest.name)
-        complete_counts[manifest.cluster_id] = later_count + (manifest.missing_blob_count == 0)
-    return expired_names[::-1]
+def select_expired_names(
+    manifests: Sequence[BackupManifest],
+    keep_count: int,
+    is_restorable: Callable[[BackupManifest], bool],
+    damaged_names: Sequence[str] = (),
+) -> list[str]:
+    """`manifests` are oldest first. Only backups that can be restored displace earlier ones.
+
+    A damaged manifest may be any cluster's, so it expires once it would in each of them.
+    """
+    first_names = {manifest.cluster_id: "" for manifest in manifests}  # Of the backups to keep.
+    for cluster_id in first_names:
+        backups = [x for x in reversed(manifests) if x.cluster_id == cluster_id]
+        if len(backups) + len(damaged_names) > keep_count:  # Otherwise no backup need be read.
+            kept = list(islice(filter(is_restorable, backups), keep_count))
+            first_names[cluster_id] = kept[-1].name if len(kept) == keep_count else ""
+    names = [x.name for x in manifests if x.name < first_names[x.cluster_id]]
+    return sorted(names + [x for x in damaged_names if x < min(first_names.values(), default="")])

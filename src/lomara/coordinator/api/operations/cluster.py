@@ -61,6 +61,8 @@ def summarize_cluster(
         advice.append(f"The servers limit the fleet: {_LIMIT_ADVICE[server_limit]}")
     expiry_times = {w.info.node: w.info.certificate_expiry_time for w in state.workers.values()}
     storage_nodes = redundancy.confirmed_nodes - draining_nodes - find_failing_nodes(controller)
+    disk_problems = _find_disk_problems(controller)
+    storage_nodes -= disk_problems.keys()
     status = api.ClusterStatus(
         node=node.name,
         leader=state.leader,
@@ -72,7 +74,7 @@ def summarize_cluster(
             api.NodeStatus(
                 name=spec.name,
                 role="unreachable" if spec.is_coordinator else "aggregator",
-                zone=cluster.node_zones.get(spec.name),
+                zone=(state.zones if is_leader else cluster.node_zones).get(spec.name),
                 draining=spec.name in draining_nodes,
                 worker_count=worker_counts[spec.name],
                 blob_count=blob_counts[spec.name],
@@ -89,6 +91,7 @@ def summarize_cluster(
                 problem=_describe_missing_workers(spec, worker_counts[spec.name])
                 or controller.inventories.describe_problem(spec.name)
                 or controller.health.describe_problem(spec.name)
+                or disk_problems.get(spec.name)
                 or (
                     UNSAVED_CLUSTER_PROBLEM
                     if spec.name in controller.health.unsaved_list_nodes
@@ -121,6 +124,16 @@ def summarize_cluster(
     if cluster.cell_count > 1:
         status.cells = [describe_cell(controller, status)]
     return status
+
+
+def _find_disk_problems(controller: Controller) -> dict[str, str]:
+    """Return why a node takes no copies, by its name."""
+    accounts = controller.credits.accounts
+    return {
+        info.node: health.disk_problem
+        for info in controller.state.list_node_workers()
+        if (health := accounts[info.name].credits.health) and health.disk_problem
+    }
 
 
 def _add_versions(status: api.ClusterStatus, state: ClusterState) -> None:

@@ -1,12 +1,12 @@
 """Who has no certificate of the newest client CA yet."""
 
-import re
 from collections import Counter
 
 from msgspec import Struct
 
 from lomara.coordinator.api.calls import Call, Query
-from lomara.core.cluster.access_record import CERTIFYING_ACTIONS
+from lomara.core.cluster.users import extract_user_serials, find_audit_start
+from lomara.core.compatibility import has_user_record
 from lomara.core.state import ClusterState
 from lomara.protocol import api
 from lomara.security.identity import FLEET, OPERATOR, Identity
@@ -15,6 +15,7 @@ from lomara.security.identity import FLEET, OPERATOR, Identity
 class CellCertificates(Struct):
     outdated_box_counts: dict[str, int]  # By site.
     renewed_gateways: list[str]
+    box_names: list[str] = []  # All that have a record in this cell.
 
 
 def count_cell_certificates(call: Call) -> CellCertificates:
@@ -29,16 +30,13 @@ def count_cell_certificates(call: Call) -> CellCertificates:
     )
     infos = (worker.info for worker in state.workers.values())
     names = [info.node.rpartition("/")[2] for info in infos if info.serial.startswith(prefix)]
-    return CellCertificates(counts, names)
+    return CellCertificates(counts, names, list(state.boxes))
 
 
 def _list_outdated_users(state: ClusterState, prefix: str) -> list[str]:
-    """The audit log is the only record of users. The cluster directory renews its own profiles."""
-    serials = {}
-    for entry in state.audit_log:
-        is_user = entry.action in CERTIFYING_ACTIONS and not entry.actor.startswith("gateway:")
-        if is_user and (match := re.search(r"\bserial=(\w+)", entry.detail)):
-            serials[entry.target] = match[1]
+    """A restore keeps later users' names without serials. The directory renews its own profiles."""
+    serials = dict.fromkeys(state.restored_user_names, "") | state.user_serials
+    serials |= extract_user_serials(state.audit_log)
     skipped = {OPERATOR.name, FLEET.name, *state.revoked["user"]}
     return sorted(x for x in serials.keys() - skipped if not serials[x].startswith(prefix))
 
@@ -47,6 +45,9 @@ def list_outdated_certificates(call: Call) -> api.OutdatedCertificates:
     state, prefix = call.state, call.decode_body(api.CertificateQuery).serial_prefix
     cells = [count_cell_certificates(call), *call.decode_cell_answers(CellCertificates)]
     renewed_names = {name for cell in cells for name in cell.renewed_gateways}
+    seen_names = {name for cell in cells for name in cell.box_names}
+    revoked_boxes, revoked_sites = set(state.revoked["box"]), set(state.revoked["site"])
+    record_start = state.user_record_start if has_user_record(state) else find_audit_start(state)
     return api.OutdatedCertificates(
         box_counts=sum((Counter(cell.outdated_box_counts) for cell in cells), Counter()),
         gateways=sorted(
@@ -56,6 +57,12 @@ def list_outdated_certificates(call: Call) -> api.OutdatedCertificates:
             and not Identity("gateway", name, site).is_revoked(state.revoked)
         ),
         users=_list_outdated_users(state, prefix),
+        unseen_boxes=sorted(
+            name
+            for name, site in state.enrolled_boxes.items()
+            if name not in seen_names and name not in revoked_boxes and site not in revoked_sites
+        ),
+        user_record_start=record_start or None,
     )
 
 

@@ -1,0 +1,31 @@
+"""Each user's latest certificate. The audit log has it too, but drops its oldest entries."""
+
+import re
+from collections.abc import Iterable
+
+from lomara.core.context import Context
+from lomara.core.state import AuditEntry, ClusterState
+
+CERTIFYING_ACTIONS = ("create_user", "enrol_user", "renew_certificate")  # In the audit log.
+MAX_AUDIT_ENTRY_COUNT = 10_000
+
+
+def extract_user_serials(entries: Iterable[AuditEntry]) -> dict[str, str]:
+    serials = {}
+    for entry in entries:
+        is_user = entry.action in CERTIFYING_ACTIONS and not entry.actor.startswith("gateway:")
+        if is_user and (match := re.search(r"\bserial=(\w+)", entry.detail)):
+            serials[entry.target] = match[1]
+    return serials
+
+
+def find_audit_start(state: ClusterState) -> str:
+    """Return the time of the first entry if earlier ones may have been dropped, or else ""."""
+    is_full = len(state.audit_log) >= MAX_AUDIT_ENTRY_COUNT
+    return state.audit_log[0].wall_time if is_full else ""
+
+
+def start_user_record(context: Context) -> None:
+    state = context.state
+    state.user_serials = extract_user_serials(state.audit_log)
+    state.user_record_start = find_audit_start(state)
