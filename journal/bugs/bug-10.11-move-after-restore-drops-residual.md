@@ -4,5 +4,5 @@
 - **Symptom.** A moved box's next version lacked its rounding residual.
 - **Cause.** A residual's name has the history's ID, and each cell drew its own.
 - **Fix.** All cells compute the same ID, also those that are added later. See [histories](../histories.md). A history that 0.5.0 began keeps its IDs.
-- **Tests.** `test_log_of_an_added_cell_begins_in_the_history_of_the_root`, `test_history_id_depends_on_the_cluster_and_the_number`, `test_all_cells_start_the_same_history`.
+- **Tests.** `test_log_of_an_added_cell_begins_in_the_history_of_the_root`, `test_history_id_depends_on_the_cluster_and_the_number`, `test_forced_recovery_continues_every_cell`.
 - **Cost.** One more read of etcd when another cell than the root loads its log.

@@ -23,6 +23,7 @@ from lomara.consensus.log import RECOVERY_EPOCH_INCREMENT
 from lomara.consensus.snapshots import Seed
 from lomara.core.cluster.access_record import ACCESS_RECORD_FILE_NAME
 from lomara.deployment.backup import create_backup, restore_backup
+from lomara.deployment.backup_snapshots import read_snapshots
 from lomara.deployment.initialize import create_cluster
 from lomara.deployment.local import LocalCluster
 from lomara.deployment.ports import PortAllocator
@@ -157,5 +158,8 @@ def test_forced_recovery_continues_every_cell(tmp_path):
         wait_for_versions(client, "task", 3)
 
         assert min(cell.epoch for cell in status.cells) > RECOVERY_EPOCH_INCREMENT
+        create_backup(client, tmp_path / "backup")
+        (root, _), (other, _) = read_snapshots(tmp_path / "backup")
+        assert root.history_id == other.history_id != 0
         client.cancel_task("task")
         assert_versions_are_exact(client, "task")

@@ -191,11 +191,8 @@ class Term:
         """Lead until the log refuses an append. `index` is that of the last applied batch."""
         if self._controller.state.is_root and not self._controller.state.leader:  # An empty log.
             self._controller.apply(SetClusterVersion(MAX_CLUSTER_VERSION))
-        history_number = epoch // RECOVERY_EPOCH_INCREMENT
-        history_id = compute_history_id(self._config.cluster.cluster_id, history_number)
-        if epoch - self._controller.state.epoch >= RECOVERY_EPOCH_INCREMENT:
-            self._controller.apply(RestoreBackup(history_id))
-        self._controller.cells.has_shared_history = self._controller.state.history_id == history_id
+        if epoch >= RECOVERY_EPOCH_INCREMENT:
+            self._join_history(epoch)
         self._controller.start_epoch(epoch, self._config.name)
         # The file may be outdated, so only follow_copy_count lowers copy_count or changes zones.
         if self._controller.state.copy_count < (copy_count := self._config.cluster.copy_count):
@@ -223,6 +220,14 @@ class Term:
             _resolve_waiters(self._commit_waiters, False)
             for link in (*self.links.values(), *self.cell_links.values()):
                 link.close()
+
+    def _join_history(self, epoch: int) -> None:
+        """The first leader after a restore or a forced recovery starts it."""
+        controller, history_number = self._controller, epoch // RECOVERY_EPOCH_INCREMENT
+        history_id = compute_history_id(self._config.cluster.cluster_id, history_number)
+        if epoch - controller.state.epoch >= RECOVERY_EPOCH_INCREMENT:
+            controller.apply(RestoreBackup(history_id))
+        controller.cells.has_shared_history = controller.state.history_id == history_id
 
     async def _collect_reports(self, start_time: float) -> None:
         """While the links are paced, so are the batches, unless a write or a backlog waits."""
