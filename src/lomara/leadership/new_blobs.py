@@ -93,11 +93,14 @@ class NewBlobFilter:
 
     def _has_copy(self, node: str, blob_id: str) -> bool:
         creation_time = get_blob_creation_time(blob_id)
-        placement_time = max(self._zone_time, self._drain_times.get(node, -math.inf))
-        if creation_time < placement_time or self._inventories.has_lost_file(node, blob_id):
+        end_time = creation_time + 1  # An ID has only whole seconds.
+        if (
+            creation_time < self._zone_time
+            or end_time <= self._drain_times.get(node, -math.inf)
+            or self._inventories.has_lost_file(node, blob_id)
+        ):
             return False
         loss_time = self._loss_times.get(node, self._default_loss_time)
-        # An ID has only whole seconds. No node is wiped and restarted within one.
-        return creation_time + 1 > loss_time or (
+        return end_time > loss_time or (
             loss_time < math.inf and self._inventories.lists_file(node, blob_id)
         )
