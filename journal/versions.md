@@ -22,4 +22,21 @@ exits with the reason if the batch's checksum is intact.
 The leader uses live reports, not remembered ones: a stopped node may come back with any release. An offline gateway therefore
 blocks a raise until it returns or is revoked. The alternative cuts off a hospital that has not upgraded.
 
-No release has a second cluster version yet. The test rolls a cluster to a copy of the package in which only that constant is higher.
+## Cluster version 5
+
+Replicas replay commands, so a fix in `core/` changes stored history.
+
+| Option | Why not, or why |
+| --- | --- |
+| A second frozen copy of `core/` | It would stop the whole cluster for the upgrade, as formats 1 to 3 do, and add over 11,000 lines. |
+| Fixes in the leader alone | Used wherever existing commands suffice, since they work at once. |
+| Named predicates in `core/compatibility.py` | Chosen for the rest. Their other branches can be deleted together. |
+
+A log without a snapshot may be 0.5.0's, so every replay starts at version 4, and the first leader of an empty root logs the raise.
+A new cell takes the root's version, which keeps a cell that is added during an upgrade readable.
+
+A worker signs the encoding of a sum's updates, and the leader encodes them again to check that. A trailing field in `Update` would
+therefore make a leader of 0.5.0 refuse every gateway's sum. `MemberWeight` gained one only because it omits its default.
+
+`tests/compatibility/test_format_4_logs.py` replays 0.5.0's logs, and has 0.5.0 replay today's. `test_format_4_upgrade.py` rolls real
+nodes forward, back and forward again. `test_rolling_upgrade.py` rolls to a copy of the package in which only the constant is higher.

@@ -10,14 +10,14 @@ from lomara.core.context import Context
 from lomara.core.machine import apply_command
 from lomara.core.observer import StateObserver
 from lomara.core.rounds.reopening import list_own_sums
-from lomara.core.state import ClusterState
+from lomara.core.state import create_initial_state
 from lomara.leadership.formats import decode_batch, decode_snapshot
 from lomara.protocol.box import Receipt
 
 
 class Auditor:
     def __init__(self, machines, cell=0):
-        self.state = ClusterState(copy_count=1, cell=cell)
+        self.state = create_initial_state(1.0, cell)
         self._context = Context(self.state, StateObserver())
         self._machines = machines
         self._terms = {}

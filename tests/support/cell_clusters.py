@@ -37,7 +37,8 @@ def submit_task(client: Client, name: str, **keys) -> list[str]:
     spec = TaskSpec(
         name=name, tenant="tenant", dataset="data", trainer="trainer", **defaults | keys
     )
-    return client.submit_task(spec, {"weight": np.zeros(1000, np.float32)}).warnings
+    model = {name: np.zeros(1000, np.float32) for name in ("weight", *spec.head_tensors)}
+    return client.submit_task(spec, model).warnings
 
 
 def wait_for_versions(client: Client, task: str, count: int) -> None:
