@@ -11,6 +11,7 @@ from lomara.protocol.box import Release
 from lomara.protocol.link import Credits
 from lomara.protocol.patches import estimate_download_bytes
 from lomara.protocol.values import BYTES_PER_MEGABIT
+from lomara.scheduling.policy import SAFE_MARGIN
 
 # The credits of a worker that has advertised none.
 UNLIMITED_CREDITS = Credits(math.inf, math.inf, 2**31)
@@ -44,6 +45,7 @@ class _JobUsage:
     first_start_time: float
     running_count: int = 0
     start_count: int = 0
+    finished_count: int = 0
     nominal_seconds: float = 0.0  # The mean over grants, from the declared speeds.
     # Decaying totals over the finished leases.
     finished_seconds: float = 0.0
@@ -55,6 +57,10 @@ class _JobUsage:
     def update_rates(self, state: ClusterState) -> None:
         if self.finished_nominal_seconds:
             seconds = self.nominal_seconds * self.finished_seconds / self.finished_nominal_seconds
+            # The first leases to finish are the shortest, or one box's false releases. Until enough
+            # have, each of the others counts with its nominal time.
+            missing_fraction = 1 - self.finished_count / min(self.start_count, HISTORY_LENGTH)
+            seconds += max(0.0, missing_fraction) * max(0.0, self.nominal_seconds - seconds)
         else:
             seconds = max(self.nominal_seconds, state.time - self.first_start_time)
         self.lease_rate = 1 / max(state.clock.to_real_seconds(seconds), MIN_LEASE_SECONDS)
@@ -229,6 +235,7 @@ class CreditLedger(StateObserver):
         self._charge(lease.upload_worker, lease.job, -1)
         if reason == "uploaded":
             usage, decay = self._usages[lease.job], 1 - 1 / HISTORY_LENGTH
+            usage.finished_count += 1
             usage.finished_seconds = decay * usage.finished_seconds + time - lease.start_time
             usage.finished_nominal_seconds *= decay
             usage.finished_nominal_seconds += self._compute_nominal_seconds(usage.job, lease)
@@ -252,4 +259,5 @@ class CreditLedger(StateObserver):
         downlink_mbps = self._state.boxes[lease.box].capacity.downlink_mbps
         download_bytes = estimate_download_bytes(job.download_bytes, job.spec.encoding)
         transfer = download_bytes / downlink_mbps + count_upload_bytes(lease) / lease.uplink_mbps
-        return job.spec.train_seconds * lease.work_fraction + transfer / BYTES_PER_MEGABIT
+        seconds = job.spec.train_seconds * lease.work_fraction + transfer / BYTES_PER_MEGABIT
+        return min(seconds, SAFE_MARGIN * (lease.deadline - lease.start_time))

@@ -23,6 +23,7 @@ from lomara.scheduling.overruns import is_overrun
 from lomara.scheduling.planner import Planner, compute_task_weights
 from lomara.scheduling.preferences import record_participation
 from lomara.scheduling.queue import BoxQueue
+from lomara.scheduling.releases import is_failure, limit_release
 from lomara.scheduling.successors import SuccessorPlanner
 from lomara.scheduling.training_time import TrainingTime
 
@@ -135,9 +136,12 @@ class SchedulingObserver(StateObserver):
             job.record_upload_size(lease)
             job.elasticity.record_start(lease)
             seconds += job.get_upload_megabits(lease.box) / min(lease.uplink_mbps, box.uplink_limit)
-            estimates.record_grant(job, seconds)
         else:
             seconds = estimates.estimate_evaluation_seconds(box, job)
+        # A box that reconnects may declare any speed.
+        seconds = min(seconds, policy.SAFE_MARGIN * (lease.deadline - lease.start_time))
+        if lease.train:
+            estimates.record_grant(job, seconds)
         if lease.start_time >= job.open_time:
             job.started_seconds += seconds * job.duration_factor * lease.slot_count
         is_slow = box.capacity.uplink_mbps < job.supply.slow_uplink_mbps
@@ -186,10 +190,11 @@ class SchedulingObserver(StateObserver):
         self, lease: Lease, reason: StopReason, time: float, release: Release | None
     ) -> None:
         box = self.fleet.boxes[lease.box]
-        if lease.train and reason in ("failed", "refused", "expired"):
+        if lease.train and is_failure(lease, reason, release):
             self._record_failure(box, lease)
         if (held := box.leases.pop(lease.id, None)) is None:
             return
+        release = release and limit_release(lease, release, time)
         if release is not None and lease.train and reason in ("uploaded", "expired"):
             estimates.record_release(box, held, release, time, len(self.fleet.boxes))
         if lease.work_bounds:
