@@ -1,5 +1,7 @@
 """Pooled statistics equal those of scikit-learn and NumPy on the concatenated samples."""
 
+import warnings
+
 import numpy as np
 import pytest
 from sklearn import metrics as reference
@@ -75,3 +77,63 @@ def test_moments_and_histograms_omit_missing_values():
 def test_wrong_input_is_refused(function, arguments, expected):
     with pytest.raises(ValueError, match=expected):
         function(*arguments)
+
+
+def test_masked_values_are_omitted_like_nan():
+    values = np.ma.masked_equal([60, 70, -999, 80], -999)
+
+    assert metrics.compute_moments(metrics.sum_moments(values)).mean == 70
+    assert metrics.sum_moments([values, values])[0].tolist() == [2, 2, 0, 2]
+    assert metrics.count_histogram(values, [0, 75]).tolist() == [0, 2, 1]
+    with pytest.raises(ValueError, match="values has nan"):
+        metrics.count_categories(np.ma.masked_equal([0, 1], 1), 2)
+
+
+@pytest.mark.parametrize(
+    ("values", "edges"),
+    [
+        (np.array([47, 48, "NaT", 200], "m8[h]"), np.array([2, 7], "m8[D]")),
+        (np.array(["2019", "2020", "NaT", "2023"], "M8[ns]"), np.array(["2020", "2022"], "M8[D]")),
+    ],
+)
+def test_histogram_compares_times_by_their_units_and_omits_nat(values, edges):
+    assert metrics.count_histogram(values, edges).tolist() == [1, 1, 1]
+    with pytest.raises(ValueError, match="dtype"):
+        metrics.count_histogram(values, [2, 7])
+    with pytest.raises(ValueError, match="dtype"):
+        metrics.count_histogram([2, 7], edges)
+    with pytest.raises(ValueError, match="dtype"):
+        metrics.sum_moments(values)
+
+
+@pytest.mark.parametrize("edge_dtype", [np.float32, np.float64])
+@pytest.mark.parametrize("dtype", [np.float16, np.float32, np.float64])
+def test_value_on_an_edge_is_in_the_bin_above_it(dtype, edge_dtype):
+    edges = np.arange(1, 10) / 10
+
+    counts = metrics.count_histogram(edges.astype(dtype), edges.astype(edge_dtype))
+
+    assert counts.tolist() == [0] + [1] * 9
+    assert metrics.count_scores([0] * 9, edges.astype(dtype), 10)[0].tolist() == [0] + [1] * 9
+
+
+def test_value_on_an_edge_stays_below_the_next_edge_that_rounds_to_it():
+    assert metrics.count_histogram(np.float16([2048]), [2048, 2049]).tolist() == [0, 1, 0]
+
+
+@pytest.mark.parametrize("offset", [0, 1e3, 1e6, 1.78e9, -1e12])
+@pytest.mark.parametrize("step", [0, 0.01, 1, 1000])
+def test_deviation_is_right_or_nan_with_a_warning(offset, step):
+    values = offset + step * np.stack([np.arange(60_000) * 37 % 60] * 2, axis=1)
+    sums = sum(metrics.sum_moments(part) for part in np.split(values, 20))
+
+    with warnings.catch_warnings(record=True) as caught:
+        warnings.simplefilter("always")
+        moments = metrics.compute_moments(sums)
+
+    assert moments.mean == pytest.approx(values.mean(0))
+    if caught:
+        assert "subtract" in str(caught[0].message) and abs(offset) > max(1e4, 1e7 * step)
+        assert np.isnan(moments.standard_deviation).all()
+    else:
+        assert moments.standard_deviation == pytest.approx(values.std(0), rel=0.01, abs=1e-3)

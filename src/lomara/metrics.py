@@ -6,6 +6,8 @@ lists, NumPy arrays or PyTorch tensors.
 """
 
 import math
+import warnings
+from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Any
 
@@ -29,6 +31,11 @@ __all__ = [
 
 Floats = NDArray[np.float64]
 Counts = NDArray[np.intp]
+
+_TIME_KINDS = "mM"  # Of timedelta64 and datetime64.
+_NARROW_DTYPES = (np.float16, np.float32)
+# The relative error of a sum of squares, in units of eps, after it is added over 12,000 boxes.
+_SUM_ERROR_ULPS = 64
 
 
 @dataclass(frozen=True)
@@ -61,14 +68,48 @@ class Auroc:
 
 
 def convert_to_numpy(values: Any) -> NDArray[Any]:
+    """A masked element becomes NaN, or NaT."""
     if hasattr(values, "detach"):  # A PyTorch tensor, on any device. NumPy has no bfloat16.
         values = values.detach().cpu()
-        values = values.double() if values.is_floating_point() else values
-    return np.asarray(values)
+        values = values.float() if str(values.dtype) == "torch.bfloat16" else values
+    array = np.asarray(values)
+    if np.ma.is_masked(values) or (
+        array.ndim > 1 and any(map(np.ma.is_masked, _list_rows(values)))
+    ):
+        missing = np.array("NaT", array.dtype) if array.dtype.kind in _TIME_KINDS else math.nan
+        return np.where(np.ma.getmaskarray(np.ma.asarray(values)), missing, array)
+    return array
+
+
+def _list_rows(values: object) -> Sequence[object]:
+    return values if isinstance(values, list | tuple) else ()
 
 
 def _convert_to_floats(values: object) -> Floats:
-    return convert_to_numpy(values).astype(np.float64)
+    array = convert_to_numpy(values)
+    if array.dtype.kind in _TIME_KINDS:
+        raise ValueError(
+            f"got dtype {array.dtype}; expected numbers, so subtract a fixed date if these are "
+            "dates, and divide by a unit such as np.timedelta64(1, 'D')"
+        )
+    if array.dtype.kind == "c":
+        raise ValueError(f"got dtype {array.dtype}; expected real numbers")
+    return array.astype(np.float64)
+
+
+def _convert_edges(edges: NDArray[Any]) -> Floats:
+    """An edge of a narrow dtype stands for its shortest decimal, as float32's 0.1 does for 0.1."""
+    return _convert_to_floats(edges.astype(str) if edges.dtype in _NARROW_DTYPES else edges)
+
+
+def _find_bins(values: NDArray[Any], edges: Floats) -> Counts:
+    """A value of a narrow dtype is on the first edge that rounds to it, as float32's 0.7 on 0.7."""
+    if values.dtype in _NARROW_DTYPES:
+        with np.errstate(over="ignore"):
+            rounded = edges.astype(values.dtype).astype(np.float64)
+        is_lowered = (rounded < edges) & (rounded > np.append(-math.inf, edges[:-1]))
+        edges = np.where(is_lowered, rounded, edges)
+    return np.searchsorted(edges, _convert_to_floats(values), side="right")
 
 
 def _convert_to_indexes(name: str, values: object, count: int) -> Counts:
@@ -99,28 +140,52 @@ def count_histogram(values: object, edges: object) -> Counts:
 
     The first bin has the values below edges[0], and the last has all from edges[-1] on.
     """
-    array, limits = _convert_to_floats(values).reshape(-1), _convert_to_floats(edges)
-    if limits.ndim != 1 or not (np.diff(limits) > 0).all():
+    array, limits = convert_to_numpy(values).reshape(-1), convert_to_numpy(edges)
+    has_times = array.dtype.kind in _TIME_KINDS
+    if has_times and limits.dtype.kind != array.dtype.kind:
+        raise ValueError(f"edges has dtype {limits.dtype}; expected times like {array.dtype}")
+    limits = limits if has_times else _convert_edges(limits)
+    if limits.ndim != 1 or not (limits[1:] > limits[:-1]).all():
         raise ValueError(f"edges={limits.tolist()}; expected a list of increasing numbers")
-    indexes = np.searchsorted(limits, array[~np.isnan(array)], side="right")
+    if has_times:
+        indexes = np.searchsorted(limits, array[~np.isnat(array)], side="right")
+    else:
+        indexes = _find_bins(array, limits)[~np.isnan(_convert_to_floats(array))]
     return np.bincount(indexes, minlength=len(limits) + 1)
 
 
 def sum_moments(values: object) -> Floats:
     """Return shape [3], or [3, columns] for a table with a row for each sample, without NaNs."""
-    array = _convert_to_floats(values)
-    return np.array([(~np.isnan(array)).sum(0), np.nansum(array, 0), np.nansum(array**2, 0)])
+    # NumPy sums pairwise, with a far smaller error, only along the contiguous axis.
+    array = np.ascontiguousarray(np.moveaxis(np.atleast_1d(_convert_to_floats(values)), 0, -1))
+    return np.array([(~np.isnan(array)).sum(-1), np.nansum(array, -1), np.nansum(array**2, -1)])
 
 
 def compute_moments(sums: object) -> Moments:
+    """A deviation is NaN, with a warning, if the sums give it neither to 1% nor to 0.001."""
     array = _convert_to_floats(sums)
     if array.shape[:1] != (3,):
         raise ValueError(f"sums has shape {array.shape}; expected a result of sum_moments")
     count, total, squares = array
     with np.errstate(divide="ignore", invalid="ignore"):
         mean = total / count
-        variance = np.where(count > 1, (squares - total * mean) / (count - 1), np.nan)
-    return Moments(count, mean, np.sqrt(np.maximum(variance, 0)))
+        variance = np.where(count > 1, np.maximum(squares - total * mean, 0) / (count - 1), np.nan)
+        # Sums of small integers are exact, and so is the variance if their mean is an integer.
+        is_exact = (squares < 2**53) & (squares % 1 == 0) & (total % 1 == 0)
+        ulp_count = np.where(is_exact, 2 * (mean % 1 != 0), _SUM_ERROR_ULPS)
+        variance_error = ulp_count * np.finfo(np.float64).eps * squares / (count - 1)
+        deviation = np.sqrt(variance)
+        is_lost = np.sqrt(variance + variance_error) > np.maximum(
+            1.01 * deviation, deviation + 1e-3
+        )
+    if is_lost.any():
+        warnings.warn(
+            "a standard deviation is NaN, because its values vary too little for their magnitude; "
+            "subtract the same offset, such as a date, on every box before sum_moments",
+            RuntimeWarning,
+            stacklevel=2,
+        )
+    return Moments(count, mean, np.where(is_lost, np.nan, deviation)[()])
 
 
 def count_confusion(labels: object, predictions: object, class_count: int) -> Counts:
@@ -152,13 +217,14 @@ def compute_class_metrics(confusion: object) -> ClassMetrics:
 
 def count_scores(labels: object, probabilities: object, bin_count: int = 1000) -> Counts:
     """Return shape [2, bin_count]: the negatives' and the positives' counts in equal bins."""
-    scores = _convert_to_floats(probabilities).reshape(-1)
+    array = convert_to_numpy(probabilities).reshape(-1)
+    scores = _convert_to_floats(array)
     if not (is_valid := (scores >= 0) & (scores <= 1)).all():
         raise ValueError(
             f"probabilities has {scores[~is_valid][0]}; expected numbers from 0 to 1, so apply a "
             "sigmoid to logits"
         )
-    bins = np.minimum((scores * bin_count).astype(np.intp), bin_count - 1)
+    bins = _find_bins(array, np.arange(1, bin_count) / bin_count)
     return _count_pairs(_convert_to_indexes("labels", labels, 2), bins, (2, bin_count))
 
 

@@ -191,3 +191,24 @@ async def test_refusals_of_one_caller_do_not_expire_the_request_of_another(
         await api_cluster.call(routes.RESUME_TASK, None, MEMBER, task="missing")
 
     assert (await api_cluster.call(routes.PAUSE_TASK, headers=headers, task="xray")).code == "ok"
+
+
+@pytest.mark.parametrize(
+    ("route", "body"),
+    [
+        (routes.CREATE_USER_TOKEN, {"name": "maya", "role": "monitor"}),
+        (routes.CREATE_SITE_TOKEN, {"site": "north"}),
+    ],
+    ids=lambda x: getattr(x, "name", ""),
+)
+async def test_repeated_request_for_a_token_changes_no_token(api_cluster, route, body):
+    first = await api_cluster.call(route, body, headers=KEY_HEADERS)
+    assert (await api_cluster.call(route, body, headers=KEY_HEADERS)).json == first.json
+    assert (await api_cluster.call(route, body)).json["token"] != first.json["token"]
+    expected = dict(api_cluster.state.enrolment_tokens)
+
+    assert (await api_cluster.call(route, body, headers=KEY_HEADERS)).code == "ok"
+
+    assert api_cluster.state.enrolment_tokens == expected
+    entries = [entry for entry in api_cluster.state.audit_log if entry.action == route.name]
+    assert [entry.response for entry in entries] == [b"{}"] * 2

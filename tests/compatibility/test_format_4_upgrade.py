@@ -10,16 +10,16 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-from compatibility.test_format_3_upgrade import (
+from support import cell_clusters
+from support.gateways import Gateway
+from support.releases import extract_release
+from support.stored_clusters import install_node_data
+from support.upgrades import (
     assert_each_box_counts_once,
     assert_state_is_whole,
     assert_versions_follow_manifests,
     start_sites,
 )
-from support import cell_clusters
-from support.gateways import Gateway
-from support.releases import extract_release
-from support.stored_clusters import install_node_data
 from support.waiting import wait_until
 
 from lomara.deployment.backup import restore_backup
@@ -60,6 +60,7 @@ def test_every_task_finishes_with_the_right_models_and_metrics(tmp_path, source)
         wait_until(lambda: client.get_status().cluster_version == MAX_CLUSTER_VERSION)
 
 
+@pytest.mark.timeout(600)  # It restarts a node eight times.
 def test_upgrade_from_the_release_rolls_under_load_and_can_return(tmp_path, monkeypatch):
     release_path = str(extract_release(tmp_path / "release"))
 

@@ -1,11 +1,11 @@
 """Changing, extending and evaluating tasks and keeping their versions, on real agents."""
 
 import json
-import struct
 
 import pytest
 import tomli_w
 from support.commands import run_lomara
+from support.events import read_events
 from support.three_sites import ZERO_MODEL, create_spec, run_three_sites, wait_for_steps
 from support.waiting import wait_until
 
@@ -98,16 +98,6 @@ def test_pulled_model_is_evaluated_by_a_task_that_does_not_train(client):
     assert (detail.status, detail.acknowledged_count) == ("finished", 0)
     assert (detail.latest.digest, detail.latest.evaluation_count) == (pulled.digest, 3)
     assert detail.latest.evaluation == {"loss": pytest.approx(3)}
-
-
-def read_events(path):
-    from tensorboardX.proto.event_pb2 import Event
-
-    content = path.read_bytes()
-    while content:
-        (size,) = struct.unpack_from("<Q", content)
-        yield Event.FromString(content[12 : 12 + size])
-        content = content[16 + size :]
 
 
 @pytest.mark.slow

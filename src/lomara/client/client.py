@@ -148,21 +148,23 @@ class Client:
         from lomara.client.models import encode_model
         from lomara.protocol.tensors.description import check_family_patterns
 
-        submissions = list(submissions)
-        specs = [load_spec(spec) for spec, _ in submissions]
         # A malformed model is refused before any member of its family waits for it.
-        models = [encode_model(model) for _, model in submissions]
-        family_sizes = Counter(spec.merge_family for spec in specs)
-        pairs = list(zip(specs, models, strict=True))
+        pairs = []
+        for source, model in submissions:
+            content = encode_model(model)
+            if not isinstance(submissions, Sequence):  # A generator may reuse its buffer or file.
+                content = memoryview(bytes(content))
+            pairs.append((load_spec(source), content))
+        family_sizes = Counter(spec.merge_family for spec, _ in pairs)
         for family, size in family_sizes.items():
             if family and size > 1:
                 check_family_patterns([x for x in pairs if x[0].merge_family == family])
         responses = []
-        for spec, model in pairs:
+        for spec, content in pairs:
             family_size = family_sizes[spec.merge_family]
             if spec.merge_family and spec.merge_size < family_size:
                 spec = msgspec.structs.replace(spec, merge_size=family_size)
-            responses.append(self.submit_task(spec, model))
+            responses.append(self.submit_task(spec, content))
         return responses
 
     def list_tasks(self) -> list[api.TaskSummary]:
@@ -352,7 +354,9 @@ class Client:
         from lomara.client.tensorboard import write_events
 
         run_directory = expand_path(directory) / task
-        write_events(run_directory, self.list_versions(task), self._create_time_converter())
+        task_id, versions = self.get_task(task).id, self.list_versions(task)
+        self._get_same_task(task, task_id)
+        write_events(run_directory, task_id, versions, self._create_time_converter())
         return run_directory
 
     def export_mlflow(
@@ -365,14 +369,19 @@ class Client:
         from lomara.client.mlflow import write_run
 
         detail, versions = self.get_task(task), self.list_versions(task)
+        self._get_same_task(task, detail.id)
         experiment = experiment or detail.tenant
         return write_run(tracking_uri, experiment, detail, versions, self._create_time_converter())
 
-    def _create_time_converter(self) -> Callable[[float], float]:
-        """Return a function from cluster time to Unix time."""
+    def _create_time_converter(self) -> Callable[[api.VersionInfo], float]:
+        """Return a function from a version to the Unix time of its publication."""
         status, now = self.get_status(), time.time()
         clock = ClusterClock(status.time_scale)
-        return lambda cluster_time: now - clock.to_real_seconds(status.cluster_time - cluster_time)
+        # The estimate for a version without that record ignores the cluster's outages since then.
+        return lambda version: (
+            version.publish_wall_time
+            or (now - clock.to_real_seconds(status.cluster_time - version.publish_time))
+        )
 
     def watch_task(
         self,

@@ -19,7 +19,7 @@ def write_run(
     experiment: str,
     task: TaskDetail,
     versions: Sequence[VersionInfo],
-    get_wall_time: Callable[[float], float],
+    get_wall_time: Callable[[VersionInfo], float],
 ) -> str:
     """Replace the task's earlier export, whose metrics and parameters MLflow cannot change."""
     try:
@@ -28,11 +28,11 @@ def write_run(
         message = "the export needs MLflow: install the extra `lomara[mlflow]`"
         raise LomaraError("invalid", message) from error
 
-    def get_milliseconds(cluster_time: float) -> int:
-        return round(1000 * get_wall_time(cluster_time))
+    def get_milliseconds(version: VersionInfo) -> int:
+        return round(1000 * get_wall_time(version))
 
     metrics = [
-        mlflow.entities.Metric(tag, value, get_milliseconds(version.publish_time), version.number)
+        mlflow.entities.Metric(tag, value, get_milliseconds(version), version.number)
         for version in versions
         for tag, value in list_scalars(version).items()
     ]
@@ -43,13 +43,13 @@ def write_run(
         experiment_id = found.experiment_id if found else client.create_experiment(experiment)
         query = f"tags.lomara_task = '{_get_task_key(task)}'"
         earlier_runs = client.search_runs([experiment_id], query)
-        start_time = get_milliseconds(task.submit_time)
+        start_time = get_milliseconds(versions[0])
         run_id: str = client.create_run(
             experiment_id, start_time, _list_tags(task), task.name
         ).info.run_id
         client.log_batch(run_id, metrics, parameters, synchronous=True)
         if task.status in _RUN_STATUSES:
-            end_time = get_milliseconds(task.latest.publish_time)
+            end_time = get_milliseconds(task.latest)
             client.set_terminated(run_id, _RUN_STATUSES[task.status], end_time)
         for run in earlier_runs:
             client.delete_run(run.info.run_id)

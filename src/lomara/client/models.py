@@ -32,16 +32,18 @@ class Model:
     content: memoryview = field(repr=False)  # A safetensors file.
 
     def to_numpy(self) -> dict[str, Array]:
-        """Return the tensors in their submitted order, as views of `content` unless tied."""
+        """Return copies of the tensors, in their submitted order."""
         naming = read_naming(parse_layout(self.content))
-        return create_state_dict(expand_tensors(view_tensors(self.content), naming), naming)
+        tensors = view_tensors(bytearray(self.content))
+        return create_state_dict(expand_tensors(tensors, naming), naming)
 
     def to_state_dict(self) -> "dict[str, torch.Tensor]":
         """Return the tensors for `torch.nn.Module.load_state_dict`."""
         from lomara.protocol.tensors.pytorch import convert_to_state_dict
 
         naming = read_naming(parse_layout(self.content))
-        return create_state_dict(convert_to_state_dict(self.to_numpy()), naming)
+        tensors = expand_tensors(view_tensors(self.content), naming)
+        return create_state_dict(convert_to_state_dict(tensors), naming)
 
     def save(self, path: str | os.PathLike[str]) -> None:
         """Replace a file atomically. A link is followed, and a pipe or a device is written to."""

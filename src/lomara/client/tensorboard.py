@@ -7,13 +7,17 @@ from pathlib import Path
 from lomara.protocol.api import VersionInfo
 from lomara.protocol.errors import LomaraError
 
+_ID_PREFIX = ".task-"
 _FILE_SUFFIX = ".lomara"
 
 
 def write_events(
-    directory: Path, versions: Sequence[VersionInfo], get_wall_time: Callable[[float], float]
+    directory: Path,
+    task_id: str,
+    versions: Sequence[VersionInfo],
+    get_wall_time: Callable[[VersionInfo], float],
 ) -> None:
-    """Replace the earlier export in `directory`. Each version is one step."""
+    """Replace the task's earlier export in `directory`. Each version is one step."""
     try:
         from tensorboardX import SummaryWriter  # type: ignore[import-untyped]
     except ImportError as error:
@@ -21,14 +25,27 @@ def write_events(
         raise LomaraError("invalid", message) from error
     try:
         for path in directory.glob(f"events.out.tfevents.*{_FILE_SUFFIX}"):
-            path.unlink()
-        with SummaryWriter(str(directory), filename_suffix=_FILE_SUFFIX) as writer:
+            _remove_export(path, task_id)
+        suffix = f"{_ID_PREFIX}{task_id}{_FILE_SUFFIX}"
+        with SummaryWriter(str(directory), filename_suffix=suffix) as writer:
             for version in versions:
-                wall_time = get_wall_time(version.publish_time)
+                wall_time = get_wall_time(version)
                 for tag, value in list_scalars(version).items():
                     writer.add_scalar(tag, value, version.number, wall_time)
     except OSError as error:
         raise LomaraError("invalid", f"cannot write {directory}: {error.strerror}") from error
+
+
+def _remove_export(path: Path, task_id: str) -> None:
+    """An export of a deleted task is the only copy of its metrics, so it becomes another run."""
+    _, has_id, exported_id = path.name.removesuffix(_FILE_SUFFIX).rpartition(_ID_PREFIX)
+    if has_id and exported_id == task_id:
+        path.unlink()
+        return
+    label = exported_id[:8] if has_id and exported_id else "earlier"
+    run_directory = path.parent.with_name(f"{path.parent.name} ({label})")
+    run_directory.mkdir(exist_ok=True)
+    path.rename(run_directory / path.name)
 
 
 def list_scalars(version: VersionInfo) -> dict[str, float]:

@@ -5,6 +5,9 @@ returns a Change. Neither modifies the state. A query passes each part of its re
 with the state to Call.builder, so that the leader can compute it in steps.
 """
 
+import base64
+import hmac
+import secrets
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
 from typing import NamedTuple, TypeVar
@@ -77,6 +80,12 @@ class Call:
         """The other cells gave them before this call, so none is ahead of the root's state."""
         return [msgspec.json.decode(x, type=answer_type) for x in self.envelope.cell_answers]
 
+    def derive_secret(self) -> str:
+        """Return a token's secret. It is equal in every attempt, and only nodes can compute it."""
+        request_id = self.envelope.request_id or secrets.token_hex(16)
+        digest = hmac.digest(self.node.ticket_secret, f"token {request_id}".encode(), "sha256")
+        return base64.urlsafe_b64encode(digest).decode().rstrip("=")
+
     def check_tenant(self, tenant: str) -> None:
         if not can_access_tenant(self.identity, tenant):
             raise LomaraError(
@@ -120,6 +129,8 @@ class Change:
     # Whether the audit entry keeps a response with content, for a repetition of the request.
     # Without that the repetition is executed, so it must be harmless.
     is_response_stored: bool = False
+    # The response has Call.derive_secret, which is never stored. A repetition only computes it.
+    has_secret: bool = False
     task_names: tuple[str, ...] = ()  # Those that the request names outside its path.
 
 

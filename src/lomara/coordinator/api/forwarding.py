@@ -36,6 +36,7 @@ from lomara.coordinator.api.idempotency import (
     check_not_outdated,
     check_not_refused,
     find_earlier_response,
+    is_request_audited,
     list_refusal_commands,
 )
 from lomara.coordinator.api.pacing import LoopPacer, create_flow
@@ -316,6 +317,11 @@ class LeaderForwarder:
             return response
         check_not_refused(call)
         change = action(call)
+        # A leader that stores no such entry must not take its empty response for the answer.
+        secret_request_id = f"{envelope.request_id}/secret" if envelope.request_id else ""
+        if change.has_secret and is_request_audited(call.state, secret_request_id):
+            await term.wait_for_commit()
+            return msgspec.json.encode(change.response)
         check_not_outdated(call, change)
         identity = envelope.identity
         entry = AuditEntry(
@@ -329,6 +335,8 @@ class LeaderForwarder:
         response = msgspec.json.encode(change.response)
         if change.is_response_stored or isinstance(change.response, api.Empty):
             entry.request_id, entry.response = envelope.request_id or "", response
+        elif change.has_secret:
+            entry.request_id = secret_request_id
         audit_commands = [RecordAudit(entry)] if change.is_audited else []
         if is_recorded:
             self.access_recorder.mark_changed()

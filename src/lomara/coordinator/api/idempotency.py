@@ -16,6 +16,10 @@ def find_earlier_response(state: ClusterState, envelope: Envelope) -> bytes | No
     return next((entry.response for entry in entries), None)
 
 
+def is_request_audited(state: ClusterState, request_id: str) -> bool:
+    return bool(request_id) and any(entry.request_id == request_id for entry in state.audit_log)
+
+
 def check_not_refused(call: Call) -> None:
     if refusal := call.state.refusals.get(call.envelope.request_id or ""):
         raise LomaraError(refusal.code, refusal.message)

@@ -25,6 +25,7 @@ _ROW_TYPE = np.dtype(
         ("downlink_mbps", float),
         ("is_online", bool),
         ("is_paused", bool),  # Its site's rules withhold the datasets that it declares.
+        ("allows_bundles", bool),  # By its declaration. Its class has only the approved ones.
     ],
     align=True,
 )
@@ -121,4 +122,5 @@ def _write_row(columns: BoxColumns, box: Box) -> None:
         box.capacity.downlink_mbps,
         box.worker is not None,
         withheld is not None,
+        (box.declared_capacity or box.capacity).bundles != (),
     )

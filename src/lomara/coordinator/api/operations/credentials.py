@@ -1,7 +1,6 @@
 """Operations on tokens, certificates, revocations and the audit log."""
 
 import hashlib
-import secrets
 import time
 from datetime import timedelta
 from functools import cache
@@ -73,9 +72,15 @@ def sign_request(
     )
 
 
+def get_token_expiry(call: Call, new_expiry_time: float) -> float:
+    """Return the expiry of the token that an earlier attempt of the request created, if any."""
+    token = call.state.enrolment_tokens.get(hash_secret(call.derive_secret()))
+    return token.expiry_wall_time if token else new_expiry_time
+
+
 def create_site_token(call: Call) -> Change:
     request, now = call.decode_body(api.SiteTokenRequest), time.time()
-    site, expiry = request.site, now + request.valid_seconds
+    site, expiry = request.site, get_token_expiry(call, now + request.valid_seconds)
     call.check_site(site)
     if len(_list_token_digests(call, site, now)) >= MAX_SITE_TOKEN_COUNT:
         raise LomaraError(
@@ -86,7 +91,7 @@ def create_site_token(call: Call) -> Change:
         site=site,
         coordinators=list(call.node.cluster.coordinator_addresses),
         authority=call.node.credentials.authority_path.read_text(),
-        secret=secrets.token_urlsafe(32),
+        secret=call.derive_secret(),
         shared_addresses=list_shared_addresses(call.state, call.node),
     )
     return Change(
@@ -97,6 +102,7 @@ def create_site_token(call: Call) -> Change:
         site,
         f"valid_seconds={request.valid_seconds:g}",
         api.SiteTokenResponse(encode_site_token(token), site, expiry),
+        has_secret=True,
     )
 
 

@@ -40,8 +40,9 @@ def list_datasets(call: Call) -> api.DatasetList:
         call.check_tenant(tenant := tenant or call.identity.scope)
     columns, revoked = call.controller.box_table.get_columns(), call.state.revoked
     revoked_boxes, rows = set(revoked["box"]), columns.rows
-    # The boxes of one site and class differ only in their link rates, so one stands for them all.
+    # The boxes with one key differ only in their link rates, so one stands for them all.
     keys = rows["site_index"] * len(columns.class_indexes) + rows["class_index"]
+    keys = 2 * keys + rows["allows_bundles"]
     for name in revoked_boxes & columns.row_indexes.keys():
         keys[columns.row_indexes[name]] = -1
     box_counts = Counter(keys.tolist())

@@ -1,7 +1,6 @@
 """Tokens with which a user obtains a certificate for a key of their own."""
 
 import hashlib
-import secrets
 import time
 from typing import cast
 
@@ -13,6 +12,7 @@ from lomara.coordinator.api.calls import Action, Call, Change
 from lomara.coordinator.api.name_validation import describe_user
 from lomara.coordinator.api.operations.credentials import (
     check_identity_allowed,
+    get_token_expiry,
     hash_secret,
     sign_request,
 )
@@ -34,7 +34,7 @@ def create_user_token(call: Call) -> Change:
         name=identity.name,
         coordinators=list(cluster.coordinator_addresses),
         authority=call.node.credentials.authority_path.read_text(),
-        secret=secrets.token_urlsafe(32),
+        secret=call.derive_secret(),
         insecure=cluster.insecure,
     )
     commands: list[Command] = [
@@ -44,14 +44,18 @@ def create_user_token(call: Call) -> Change:
     ]
     user, expiry = (
         InvitedUser(identity.role, identity.name, identity.scope),
-        now + request.valid_seconds,
+        get_token_expiry(call, now + request.valid_seconds),
     )
     commands.append(
         AddEnrolmentToken(hash_secret(token.secret), EnrolmentToken("", expiry, user), now)
     )
     detail = f"{describe_user(identity)}valid_seconds={request.valid_seconds:g}"
     return Change(
-        commands, identity.name, detail, api.UserTokenResponse(encode_user_token(token), expiry)
+        commands,
+        identity.name,
+        detail,
+        api.UserTokenResponse(encode_user_token(token), expiry),
+        has_secret=True,
     )
 
 
