@@ -26,6 +26,7 @@ def list_reports(lease):
         link.UpdateRejected(OWN_LEASE, "invalid", "", EXCESS, (OWN_LEASE, lease)),
         link.ReserveMembers("0" * 32, [OWN_LEASE, lease], True),
         link.EvaluationHeld(lease),
+        link.SumIncomplete([OWN_LEASE, lease], ()),
         link.EvaluationsPooled("task", 1, [evaluation]),
         link.SumStored(Blob("0-0", "", 1, []), [link.Update(lease, 1, 1.0, 1.0, {})]),
     ]
