@@ -1,8 +1,10 @@
 """A follower's timeout follows the leader's measured speed."""
 
 import asyncio
+import itertools
 import socket
 import ssl
+from functools import partial
 
 from lomara.coordinator.replication import leader_probe, takeover
 from lomara.coordinator.replication.leader_probe import is_listening
@@ -81,3 +83,22 @@ async def test_follower_awaits_a_listening_leader_and_replaces_one_that_is_gone(
 
     await wait_until(lambda: any(driver.is_leader for driver in followers))
     assert answers[:4] == [True, True, True, False]
+
+
+async def test_follower_awaits_a_leader_for_as_long_as_it_renews_its_head(api_cluster, monkeypatch):
+    leader, revisions = api_cluster.leader, itertools.count(1)
+    followers = [name for name in api_cluster.drivers if name != leader]
+
+    async def read_renewed_head(read, after_index):
+        return (await read(after_index))._replace(head_revision=next(revisions))
+
+    with monkeypatch.context() as patch:
+        for log in map(api_cluster.logs.get, followers):
+            patch.setattr(log, "read", partial(read_renewed_head, log.read))
+        api_cluster.logs[leader].is_paused = True
+        await asyncio.sleep(2 * DEFAULT_TIMING.min_takeover_seconds)
+        assert api_cluster.leader is None
+        # Their report keeps the workers from closing their boxes' connections.
+        await wait_until(lambda: api_cluster.drivers[followers[0]].is_failover_in_progress)
+
+    await wait_until(lambda: api_cluster.leader in followers)

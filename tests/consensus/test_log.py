@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import random
+import time
 from collections.abc import AsyncIterator, Iterator
 from typing import Any
 
@@ -10,7 +11,8 @@ import msgspec
 import pytest
 from support.etcd import EtcdCluster, acquire_log, read_batches, run_etcd_cluster, wait_until
 
-from lomara.consensus import maintenance, snapshots
+from lomara.consensus import log as log_module
+from lomara.consensus import maintenance, renewal, snapshots
 from lomara.consensus.client import EtcdClient, EtcdError
 from lomara.consensus.endpoints import create_etcd_client, get_client_url
 from lomara.consensus.keys import PREFIX, ROOT_KEYS
@@ -24,6 +26,7 @@ from lomara.consensus.log import (
     ReplicatedLog,
 )
 from lomara.consensus.messages import Empty, MemberStatus, delete_range, get_range
+from lomara.protocol.timing import DEFAULT_TIMING
 
 
 @pytest.fixture(scope="module")
@@ -48,7 +51,7 @@ async def other_log(etcd: EtcdCluster) -> AsyncIterator[ReplicatedLog]:
 
 async def test_batches_of_any_size_are_read_back(log: ReplicatedLog) -> None:
     assert await log.load() == (None, 0)
-    assert await log.read(0) == (0, "", 0, [])
+    assert (await log.read(0))[:4] == (0, "", 0, [])
     assert await log.acquire(0, 0)
     sizes = [0, 1, CHUNK_BYTES, CHUNK_BYTES + 1, CHUNKS_PER_WRITE * CHUNK_BYTES]
     sizes += [(CHUNKS_PER_READ + 1) * CHUNK_BYTES] + [10] * (CHUNKS_PER_READ + 5)
@@ -57,7 +60,7 @@ async def test_batches_of_any_size_are_read_back(log: ReplicatedLog) -> None:
         await log.append(1, index, batch)
 
     assert await read_batches(log) == expected
-    assert await log.read(len(expected)) == (1, "node0", len(expected), [])
+    assert (await log.read(len(expected)))[:4] == (1, "node0", len(expected), [])
 
 
 async def test_only_one_candidate_acquires_an_epoch(
@@ -102,7 +105,7 @@ async def test_lost_replies_do_not_repeat_a_write(
     await log.append(1, 1, b"first")
     await log.append(1, 2, b"second")
     assert len(answered_requests) == 3
-    assert await log.read(0) == (1, "node0", 2, [b"first", b"second"])
+    assert (await log.read(0))[:4] == (1, "node0", 2, [b"first", b"second"])
 
 
 async def test_chunks_of_an_interrupted_append_are_ignored(
@@ -124,6 +127,86 @@ async def test_chunks_of_an_interrupted_append_are_ignored(
     await other_log.append(2, 1, b"short")
     await other_log.append(2, 2, b"next")
     assert await read_batches(log) == [b"short", b"next"]
+
+
+async def test_each_part_of_a_large_append_shows_progress(
+    log: ReplicatedLog, other_log: ReplicatedLog, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    assert await log.acquire(0, 0)
+    write, tails = EtcdClient.write, [await other_log.read(0)]
+
+    async def read_after_write(*arguments: Any, **options: Any) -> Any:
+        result = await write(*arguments, **options)
+        tails.append(await other_log.read(0))
+        return result
+
+    monkeypatch.setattr(EtcdClient, "write", read_after_write)
+    await log.append(1, 1, bytes(3 * CHUNKS_PER_WRITE * CHUNK_BYTES))
+
+    assert [tail.head_index for tail in tails] == [0, 0, 0, 1]
+    assert len({tail.head_revision for tail in tails}) == 4
+
+
+@pytest.mark.parametrize("is_deposed", [False, True])
+async def test_slow_append_outlasts_its_timeout_unless_the_epoch_is_over(
+    log: ReplicatedLog, other_log: ReplicatedLog, monkeypatch: pytest.MonkeyPatch, is_deposed: bool
+) -> None:
+    assert await log.acquire(0, 0)
+    assert not is_deposed or await other_log.acquire(1, 0)
+    monkeypatch.setattr(log_module, "WRITE_TIMEOUT_SECONDS", 0.05)
+    monkeypatch.setattr(log_module, "SLOW_APPEND_TIMEOUT_SECONDS", 1000.0)
+    call, may_commit = EtcdClient.call, asyncio.Event()
+
+    async def hold_proposals(client: Any, endpoint: str, method: str, *arguments: Any) -> Any:
+        request, response_type, _ = arguments
+        if "success" in request:
+            await may_commit.wait()
+        reply = await call(client, endpoint, method, request, response_type, 30)
+        if "success" not in request and reply.succeeded:
+            may_commit.set()
+        return reply
+
+    monkeypatch.setattr(EtcdClient, "call", hold_proposals)
+    if is_deposed:
+        with pytest.raises(LeadershipLost, match="no quorum"):
+            await log.append(1, 1, b"slow")
+    else:
+        monkeypatch.setattr("lomara.consensus.client.SLOWNESS_CHECK_SECONDS", 30.0)
+        await log.append(1, 1, b"slow")
+    monkeypatch.undo()
+    assert await read_batches(other_log) == [b"slow"][is_deposed:]
+
+
+@pytest.mark.parametrize("state", ["busy", "busy_before_commit", "blocked", "hung", "deposed"])
+async def test_only_a_working_leader_renews_its_head(
+    etcd: EtcdCluster,
+    log: ReplicatedLog,
+    other_log: ReplicatedLog,
+    monkeypatch: pytest.MonkeyPatch,
+    state: str,
+) -> None:
+    assert await log.acquire(0, 0)
+    if state == "busy_before_commit":
+        with monkeypatch.context() as patch, pytest.raises(ZeroDivisionError):
+            patch.setattr(EtcdClient, "write", lambda *_, **__: 1 / 0)
+            await log.append(1, 1, b"batch")
+    else:
+        await log.append(1, 1, b"batch")
+    assert state != "deposed" or await other_log.acquire(1, 1)
+    monkeypatch.setattr(renewal, "MAX_RENEWED_SECONDS", 0.0 if state == "hung" else 1000.0)
+    rewrite_head, attempts = renewal._rewrite_head, []
+    monkeypatch.setattr(renewal, "_rewrite_head", lambda *x: attempts.append(rewrite_head(*x)))
+    context = etcd.get_config("node0").credentials.create_client_context()
+    before = await other_log.read(0)
+
+    end_time = time.monotonic() + (0.6 if state in ("blocked", "hung") else 60)
+    with renewal.renew_while_busy(lambda: log.last_append, context, DEFAULT_TIMING):
+        while not attempts and time.monotonic() < end_time:
+            time.sleep(0.6) if state == "blocked" else sum(range(1000))
+
+    after = await other_log.read(0)
+    assert after[:4] == before[:4]
+    assert (after.head_revision > before.head_revision) == state.startswith("busy")
 
 
 async def test_snapshot_replaces_older_snapshots_and_batches(

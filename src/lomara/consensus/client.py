@@ -1,10 +1,11 @@
 """An etcd client with deadlines and hedged requests. See journal/consensus-store.md."""
 
 import asyncio
+import contextlib
 import ssl
 import time
 from collections.abc import Awaitable, Callable, Sequence
-from typing import Any, Self, TypeVar
+from typing import Any, NamedTuple, Self, TypeVar
 
 import aiohttp
 import msgspec
@@ -28,12 +29,20 @@ Response = TypeVar("Response")
 # A request that a member forwarded to a dead etcd leader is never answered, so another attempt
 # starts after this delay. Earlier attempts continue, because a slow disk looks the same.
 HEDGE_DELAY_SECONDS = 0.15
+# The delay is this many times the usual latency if that is longer, up to a maximum that still
+# leaves a write two attempts after an election.
+HEDGE_LATENCY_FACTOR = 2.0
+MAX_HEDGE_DELAY_SECONDS = 0.6
+_LATENCY_SMOOTHING = 0.25  # The weight of a new sample.
+# A larger write is repeated only once a later proposal has overtaken it.
+MAX_DUPLICATED_BYTES = 4096
 HEDGE_BYTES_PER_SECOND = 5e6  # Larger requests are given longer before they are duplicated.
 RETRY_DELAY_SECONDS = 0.03
 # No election takes this long. Attempts then slow down, which leaves the CPU to the members.
 OUTAGE_SECONDS = 3.0
 # After a failed first attempt the client avoids the first endpoint and ReadIndex for this long.
 FALLBACK_SECONDS = 8.0
+SLOWNESS_CHECK_SECONDS = 0.5  # Between checks of an overdue write, and the timeout of each.
 DURABILITY_CHECK_SECONDS = 1.0  # Between checks of whether a sole voter still needs barriers.
 # A write that changes nothing. It sends a transaction through the Raft log.
 NO_OPERATION = delete_key(b"/lomara/unused")
@@ -42,8 +51,27 @@ _ALREADY_COMPACTED_TEXT = "required revision has been compacted"  # rpctypes.Err
 _HEADERS = {"Content-Type": "application/json", "Grpc-Metadata-hasleader": "true"}
 
 
+class _Extension(NamedTuple):
+    """Of a request's timeout."""
+
+    seconds: float
+    is_justified: Callable[[str], Awaitable[bool]]  # It takes the preferred endpoint.
+
+
 class EtcdError(Exception):
     """One request failed. A write may commit nevertheless."""
+
+
+class _LatencyEstimate:
+    def __init__(self) -> None:
+        self._seconds = 0.0
+
+    def record_latency(self, seconds: float) -> None:
+        self._seconds += _LATENCY_SMOOTHING * (seconds - self._seconds)
+
+    def get_hedge_delay(self) -> float:
+        seconds = min(HEDGE_LATENCY_FACTOR * self._seconds, MAX_HEDGE_DELAY_SECONDS)
+        return max(seconds, HEDGE_DELAY_SECONDS)
 
 
 class EtcdClient:
@@ -52,6 +80,7 @@ class EtcdClient:
         self._get_endpoints = get_endpoints
         self._connections = ConnectionPool(ssl_context, _HEADERS)
         self._outage_start_time: float | None = None
+        self._read_latency, self._write_latency = _LatencyEstimate(), _LatencyEstimate()
         self._fallback_endpoint = ""
         self._fallback_deadline = 0.0
         self.last_endpoint = ""  # Of the member that answered the last read or write.
@@ -176,7 +205,7 @@ class EtcdClient:
             request = logged_request if is_fallback else {"success": operations}
             return self.run_transaction(endpoint, request, timeout)
 
-        return await self._send_hedged(send, HEDGE_DELAY_SECONDS, timeout)
+        return await self._send_hedged(send, self._read_latency, timeout)
 
     async def write(
         self,
@@ -185,20 +214,47 @@ class EtcdClient:
         failure: Sequence[Operation] = (),
         *,
         timeout: float,
+        slow_timeout: float = 0.0,
     ) -> TransactionResult:
         """Run a transaction at least once, and return the result of any one execution.
 
         It must be idempotent, even if a duplicate runs much later. Raises no_quorum after
-        timeout seconds, and the outcome is then unknown.
+        timeout seconds, and the outcome is then unknown. slow_timeout applies instead while the
+        preferred member has a leader, and its copy still satisfies `comparisons`.
         """
         request = {"compare": comparisons, "success": success, "failure": failure}
         size = sum(len(item["request_put"]["value"]) for item in success if "request_put" in item)
+        timeout_limit = max(timeout, slow_timeout)
+        sent_count = failed_count = 0
 
-        def send(endpoint: str, is_fallback: bool) -> Awaitable[TransactionResult]:
-            return self.run_transaction(endpoint, request, timeout)
+        async def send(endpoint: str, is_fallback: bool) -> TransactionResult:
+            nonlocal sent_count, failed_count
+            # etcd replicates a duplicate's whole payload before its comparison fails.
+            while size > MAX_DUPLICATED_BYTES and (count := sent_count) > failed_count:
+                barrier = {"success": [NO_OPERATION]}
+                await self.call(endpoint, "kv/txn", barrier, TransactionResult, timeout_limit)
+                await asyncio.sleep(RETRY_DELAY_SECONDS)  # One commit can have both proposals.
+                if count == sent_count:
+                    break
+            sent_count += 1
+            try:
+                return await self.run_transaction(endpoint, request, timeout_limit)
+            except EtcdError:
+                failed_count += 1
+                raise
 
-        hedge_delay = HEDGE_DELAY_SECONDS + size / HEDGE_BYTES_PER_SECOND
-        return await self._send_hedged(send, hedge_delay, timeout)
+        async def is_only_slow(endpoint: str) -> bool:
+            """A member evaluates a transaction without operations locally, if it has a leader."""
+            check, seconds = {"compare": comparisons}, SLOWNESS_CHECK_SECONDS
+            with contextlib.suppress(EtcdError):
+                result = await self.call(endpoint, "kv/txn", check, TransactionResult, seconds)
+                return result.succeeded
+            return False
+
+        extension = _Extension(timeout_limit - timeout, is_only_slow)
+        transfer_seconds = size / HEDGE_BYTES_PER_SECOND
+        latency = self._write_latency
+        return await self._send_hedged(send, latency, timeout, transfer_seconds, extension)
 
     async def compact_history(self, timeout: float) -> None:
         """Free deleted and replaced values. Raises no_quorum after timeout seconds."""
@@ -216,13 +272,15 @@ class EtcdClient:
                     raise
                 return TransactionResult()
 
-        await self._send_hedged(send, HEDGE_DELAY_SECONDS, timeout)
+        await self._send_hedged(send, self._write_latency, timeout)
 
     async def _send_hedged(
         self,
         send: Callable[[str, bool], Awaitable[TransactionResult]],
-        hedge_delay: float,
+        latency: _LatencyEstimate,
         timeout: float,
+        transfer_seconds: float = 0.0,
+        extension: _Extension | None = None,
     ) -> TransactionResult:
         endpoints = self._get_endpoints()
         now = time.monotonic()
@@ -230,9 +288,11 @@ class EtcdClient:
         first_index = endpoints.index(self._fallback_endpoint) if is_fallback else 0
         self._outage_start_time = self._outage_start_time or now
         is_outage = now - self._outage_start_time > OUTAGE_SECONDS
-        retry_delay = hedge_delay if is_outage else RETRY_DELAY_SECONDS
+        retry_delay = HEDGE_DELAY_SECONDS if is_outage else RETRY_DELAY_SECONDS
+        hedge_delay = latency.get_hedge_delay() + transfer_seconds
         pending: dict[asyncio.Future[TransactionResult], int] = {}
-        attempt_count = 0
+        start_times: list[float] = []  # Of the attempts.
+        extended_seconds = 0.0
         next_attempt_time = now
         # Time for which this process was not running is no evidence about the quorum, so each
         # wait is charged for at most its requested duration.
@@ -241,12 +301,14 @@ class EtcdClient:
         try:
             while remaining_seconds > 0:
                 if now >= next_attempt_time:
-                    endpoint = endpoints[(first_index + attempt_count) % len(endpoints)]
-                    attempt = send(endpoint, is_fallback or attempt_count > 0)
-                    pending[asyncio.ensure_future(attempt)] = attempt_count
-                    attempt_count += 1
-                    next_attempt_time = now + hedge_delay
-                wait_seconds = next_attempt_time - now
+                    attempt_index = len(start_times)
+                    endpoint = endpoints[(first_index + attempt_index) % len(endpoints)]
+                    attempt = send(endpoint, is_fallback or attempt_index > 0)
+                    pending[asyncio.ensure_future(attempt)] = attempt_index
+                    start_times.append(now)
+                    delay = MAX_HEDGE_DELAY_SECONDS if extended_seconds else hedge_delay
+                    next_attempt_time = now + delay
+                wait_seconds = min(next_attempt_time - now, max(remaining_seconds, retry_delay))
                 finished = await _wait_for_first(list(pending), wait_seconds)
                 previous_time, now = now, time.monotonic()
                 remaining_seconds -= min(now - previous_time, wait_seconds)
@@ -263,7 +325,19 @@ class EtcdClient:
                         self._fallback_endpoint = self.last_endpoint
                         self._fallback_deadline = now + FALLBACK_SECONDS
                     self._outage_start_time = None
+                    latency.record_latency(now - start_times[attempt_index])
                     return result
+                # An attempt that is refused, as after a space alarm, shows no slowness.
+                is_waiting = any(now - start_times[x] > timeout / 2 for x in pending.values())
+                is_overdue = remaining_seconds <= 0 and is_waiting
+                if is_overdue and extension and extended_seconds < extension.seconds:
+                    is_justified = await extension.is_justified(endpoints[first_index])
+                    # The comparison is also false once the write itself has committed.
+                    remaining_seconds = SLOWNESS_CHECK_SECONDS if is_justified else 1e-3
+                    extended_seconds += (
+                        SLOWNESS_CHECK_SECONDS if is_justified else extension.seconds
+                    )
+                    now = time.monotonic()
         finally:
             for future in pending:
                 if not future.cancel():

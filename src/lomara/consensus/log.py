@@ -4,6 +4,7 @@ import contextlib
 import logging
 import secrets
 import struct
+import time
 import zlib
 from typing import NamedTuple
 
@@ -41,6 +42,7 @@ from lomara.consensus.messages import (
     get_range,
     put_key,
 )
+from lomara.consensus.renewal import Append
 from lomara.consensus.snapshots import Seed, SnapshotStore, decode_record, install_seed
 from lomara.leadership.format_headers import lacks_checksum
 from lomara.protocol.cells import ROOT_CELL
@@ -51,9 +53,11 @@ logger = logging.getLogger(__name__)
 
 READ_TIMEOUT_SECONDS = 1.0
 WRITE_TIMEOUT_SECONDS = 1.5
+# While etcd has a leader and is only slow. A successor's writes would be no faster.
+SLOW_APPEND_TIMEOUT_SECONDS = 10.0
 # etcd limits a request to 1.5 MiB, and some releases limit a gateway response to 4 MiB.
 CHUNK_BYTES = 32_768
-CHUNKS_PER_WRITE = 32
+CHUNKS_PER_WRITE = 16
 CHUNKS_PER_READ = 100
 # A restore or a forced recovery skips at least this many epochs, more than any history has.
 RECOVERY_EPOCH_INCREMENT = 1_000_000
@@ -74,6 +78,7 @@ class LogTail(NamedTuple):
     leader: str
     head_index: int
     batches: list[bytes]  # Consecutive from after_index + 1. They may end before head_index.
+    head_revision: int = 0  # It also changes while the leader works on its next batch.
 
 
 class ReplicatedLog:
@@ -94,12 +99,14 @@ class ReplicatedLog:
         self._snapshots = SnapshotStore(self._client, self._keys)
         self._generation = 0  # At the last load.
         self._owned_head: Head | None = None
+        self.last_append: Append | None = None  # Since the last load.
 
     async def close(self) -> None:
         await self._client.close()
 
     async def load(self) -> tuple[bytes | None, int]:
         """Return the latest snapshot and the index of the last batch in it, or (None, 0)."""
+        self.last_append = None
         await self._install_seed()
         if self._config.cell != ROOT_CELL:
             await self._join_history()
@@ -184,11 +191,11 @@ class ReplicatedLog:
         chunks: list[bytes] = []
         stored_chunks: list[KeyValue] = []
         while True:
-            head, page = await self._read_page(after_index + 1, len(chunks))
+            head, revision, page = await self._read_page(after_index + 1, len(chunks))
             if head.index < after_index:
                 raise LogCompacted(f"the log ends at {head.index}, before {after_index=}")
             if head.index == after_index:
-                return LogTail(head.epoch, head.leader, head.index, [])
+                return LogTail(head.epoch, head.leader, head.index, [], revision)
             if not page or _parse_chunk_key(page[0]) != (after_index + 1, len(chunks)):
                 raise LogCompacted(f"the batch after {after_index=} has been trimmed")
             for item in page:
@@ -207,7 +214,7 @@ class ReplicatedLog:
             if batches:
                 if any(map(lacks_checksum, batches)):
                     await self._confirm_chunks(stored_chunks)
-                return LogTail(head.epoch, head.leader, head.index, batches)
+                return LogTail(head.epoch, head.leader, head.index, batches, revision)
 
     async def _confirm_chunks(self, chunks: list[KeyValue]) -> None:
         for start in range(0, len(chunks), CHUNKS_PER_READ):
@@ -215,7 +222,8 @@ class ReplicatedLog:
             if await read_confirmed_values(self._client, [item.key for item in page]) != page:
                 raise LomaraError("no_quorum", f"no quorum: no member confirms {page[0].key!r}")
 
-    async def _read_page(self, index: int, chunk_index: int) -> tuple[Head, list[KeyValue]]:
+    async def _read_page(self, index: int, chunk_index: int) -> tuple[Head, int, list[KeyValue]]:
+        """Return the head, its revision, and the chunks from that one on."""
         # etcd visits every key of a range, whatever the limit, so the range is bounded too.
         end_key = self._keys.get_batch_key(index + CHUNKS_PER_READ)
         operations = [
@@ -226,7 +234,8 @@ class ReplicatedLog:
         result = await self._client.read(operations, READ_TIMEOUT_SECONDS)
         if decode_generation(result.get_value(0)) != self._generation:
             raise LogCompacted("a forced recovery has replaced the log")
-        return decode_head(result.get_value(1)), result.get_values(2)
+        stored = result.get_value(1)
+        return decode_head(stored), stored.mod_revision if stored else 0, result.get_values(2)
 
     async def acquire(self, expected_epoch: int, expected_head_index: int) -> bool:
         """Become the leader of expected_epoch + 1, if the head is still as expected.
@@ -256,7 +265,13 @@ class ReplicatedLog:
         if not result.succeeded and decode_head(result.get_value(0)) != new_head:
             return False
         self._owned_head = new_head
+        self._record_append(new_head)
         return True
+
+    def _record_append(self, *heads: Head) -> None:
+        values = tuple(map(self._keys.encode_head, heads))
+        endpoint = self._client.last_endpoint
+        self.last_append = Append(time.monotonic(), endpoint, self._keys.head, values)
 
     async def append(self, epoch: int, index: int, batch: bytes) -> None:
         """Commit batch at index, which follows the head. Calls must not overlap."""
@@ -274,14 +289,18 @@ class ReplicatedLog:
             )
             for chunk_index, start in enumerate(offsets)
         ]
-        operations.append(put_key(self._keys.head, self._keys.encode_head(new_head)))
+        self._record_append(new_head, head)
         for start in range(0, len(operations), CHUNKS_PER_WRITE):
+            end = start + CHUNKS_PER_WRITE
+            # An earlier part writes the same head again, which the followers see as progress.
+            value = self._keys.encode_head(head if end < len(operations) else new_head)
             try:
                 result = await self._client.write(
                     [compare_value(self._keys.head, self._keys.encode_head(head))],
-                    operations[start : start + CHUNKS_PER_WRITE],
+                    [*operations[start:end], put_key(self._keys.head, value)],
                     [get_key(self._keys.head)],
                     timeout=WRITE_TIMEOUT_SECONDS,
+                    slow_timeout=SLOW_APPEND_TIMEOUT_SECONDS,
                 )
                 # A comparison also fails when a duplicate of this request has committed.
                 actual = new_head if result.succeeded else decode_head(result.get_value(0))

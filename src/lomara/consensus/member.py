@@ -69,7 +69,7 @@ _TUNING = {
     # The membership lock replaces this check, which delays a rejoin while any member is down.
     "strict-reconfig-check": "false",
     "logger": "zap",
-    "log-level": "error",
+    "log-level": "info",  # For the elections. EtcdOutput drops most records.
 }
 
 

@@ -13,6 +13,7 @@ from lomara.config import COORDINATOR_PORT, NodeConfig, get_process_name, load_n
 from lomara.consensus.checksum_migration import add_missing_checksums
 from lomara.consensus.endpoints import create_etcd_client
 from lomara.consensus.log import ReplicatedLog
+from lomara.consensus.renewal import renew_while_busy
 from lomara.coordinator.api.routes import add_routes
 from lomara.coordinator.cells.leaders import resign_when_cut_from_root
 from lomara.coordinator.cells.link import CELL_LINK_PATH, handle_cell_link, link_to_root
@@ -70,7 +71,12 @@ async def serve_coordinator(node_directory: Path, cell: int = ROOT_CELL) -> None
             ssl_context=config.credentials.create_server_context(require_certificate=False),
             backlog=LISTEN_BACKLOG,
         ):
-            with use_huge_pages():
+            renewal = renew_while_busy(
+                lambda: log.last_append if driver.is_leader else None,
+                config.credentials.create_client_context(),
+                config.timing,
+            )
+            with use_huge_pages(), renewal:
                 await run_with_handover(driver, config)
     finally:
         await tasks.close()

@@ -210,8 +210,8 @@ class Driver:
         Return that epoch, and the monotonic time at which the last batch was seen.
         """
         get_time, timing = asyncio.get_running_loop().time, self._config.timing
-        position = (-1, -1)
-        progress_time = quorum_time = get_time()
+        position, revision = (-1, -1), -1
+        progress_time = renewal_time = quorum_time = get_time()
         while True:
             read_time, delay_seconds = get_time(), POLL_INTERVAL_SECONDS
             try:
@@ -221,6 +221,10 @@ class Driver:
                 if position != (tail.epoch, tail.head_index):
                     position, progress_time = (tail.epoch, tail.head_index), get_time()
                     self._probe.record_progress()
+                if revision != tail.head_revision:
+                    revision, renewal_time = tail.head_revision, get_time()
+                    self._probe.record_progress()
+                silence_start_time = max(progress_time, renewal_time)
                 await self._apply_tail(tail)
                 if self._index < tail.head_index:
                     continue
@@ -231,11 +235,12 @@ class Driver:
                 timeout = self._takeover.get_seconds(time.monotonic())
                 if read_time > progress_time + timing.stalled_log_seconds:
                     self._failover_end_time = read_time + FAILOVER_TIMEOUT_COUNT * timeout
-                    if has_leader and progress_time + timeout > get_time() + MIN_PROBE_GAIN_SECONDS:
+                    remaining_seconds = silence_start_time + timeout - get_time()
+                    if has_leader and remaining_seconds > MIN_PROBE_GAIN_SECONDS:
                         await self._probe.probe_leader(tail.leader)
                 timeout = self._takeover.get_seconds(time.monotonic(), self._probe.is_leader_gone)
                 has_resigned = tail.epoch == self._logged_resignation_epoch
-                silence_end_time = progress_time + (0.0 if has_resigned else timeout)
+                silence_end_time = progress_time if has_resigned else silence_start_time + timeout
                 takeover_time = max(silence_end_time, quorum_time + timing.quorum_recovery_seconds)
                 takeover_time += self._get_resignation_delay_seconds(tail.epoch)
                 takeover_time += self._get_successor_delay_seconds(tail.leader)
