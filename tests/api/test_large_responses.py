@@ -8,7 +8,7 @@ import pytest
 from aiohttp import web
 from prometheus_client.parser import text_string_to_metric_families
 
-from lomara.coordinator.api import metrics, pacing
+from lomara.coordinator.api import metrics, pacing, transfers
 from lomara.coordinator.api.operations import statistics, tasks, versions
 from lomara.coordinator.dashboard import recent_shares
 from lomara.core.commands import ChangeTask, SubmitTask
@@ -151,3 +151,25 @@ async def test_transfers_move_one_chunk_in_an_iteration(api_cluster, meter):
 
     assert [reply.body == model for reply in replies] == [True] * 8
     assert max(meter.costs.values()) == CHUNK_BYTES
+
+
+async def test_large_answer_is_refused_while_its_callers_earlier_ones_are_unsent(
+    api_cluster, monkeypatch
+):
+    monkeypatch.setattr(transfers, "CHUNK_BYTES", 1000)
+    monkeypatch.setattr(transfers, "MAX_UNSENT_ANSWER_BYTES", 0)
+    is_sending, may_send, write = asyncio.Event(), asyncio.Event(), web.StreamResponse.write
+
+    async def write_later(response, data):
+        is_sending.set()
+        await may_send.wait()
+        await write(response, data)
+
+    monkeypatch.setattr(web.StreamResponse, "write", write_later)
+    first = asyncio.create_task(api_cluster.call(routes.GET_OPENAPI))
+    await is_sending.wait()
+    refusal = await api_cluster.call(routes.GET_OPENAPI)
+    may_send.set()
+
+    assert (refusal.code, refusal.headers["Retry-After"]) == ("overloaded", "1")
+    assert (await first).body == (await api_cluster.call(routes.GET_OPENAPI)).body

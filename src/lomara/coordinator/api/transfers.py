@@ -9,6 +9,7 @@ import hashlib
 import logging
 import mmap
 import tempfile
+from collections import Counter
 from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Iterable, Iterator
 from contextlib import aclosing, asynccontextmanager, contextmanager, suppress
 from pathlib import Path
@@ -35,7 +36,8 @@ from lomara.coordinator.api.requests import (
     parse_start_time,
 )
 from lomara.coordinator.api.whole_models import join_model_parts
-from lomara.coordinator.replication.admission import Priority
+from lomara.coordinator.replication.admission import Flow, Priority
+from lomara.coordinator.responses import create_error_response
 from lomara.core.commands import AddBundle, SubmitTask
 from lomara.protocol import api, bundles
 from lomara.protocol.errors import LomaraError
@@ -66,6 +68,7 @@ HOLD_INTERVAL_SECONDS = 15.0
 # Concurrent transfers of one tenant, or of all operators, on one coordinator.
 MAX_SUBMISSION_COUNT = 16
 MAX_DOWNLOAD_COUNT = 64
+MAX_UNSENT_ANSWER_BYTES = 256 * 2**20  # Likewise, of the answers that exceed CHUNK_BYTES.
 _DISK_THREAD_COUNT = 4
 
 logger = logging.getLogger(__name__)
@@ -103,6 +106,7 @@ class BlobTransfers:
         self._peers.client.pace_body = self._pace_copy
         self._threads = DiskThreads("spool", _DISK_THREAD_COUNT)
         self._submissions = _ConcurrencyLimit("submissions", MAX_SUBMISSION_COUNT)
+        self._unsent_bytes: Counter[Flow] = Counter()
         self._downloads = _ConcurrencyLimit("downloads", MAX_DOWNLOAD_COUNT)
 
     def close(self) -> None:
@@ -135,6 +139,11 @@ class BlobTransfers:
         headers = {hdrs.CONTENT_TYPE: content_type}
         if len(body) <= CHUNK_BYTES:
             return web.Response(body=body, headers=headers)
+        flow = create_flow(Priority.TRANSFERS, identity)
+        if (size := self._unsent_bytes[flow]) > MAX_UNSENT_ANSWER_BYTES:
+            message = f"{flow.name} has yet to receive {size} bytes of earlier answers"
+            return create_error_response("overloaded", message)
+        self._unsent_bytes += Counter({flow: len(body)})
         response = web.StreamResponse(headers=headers)
         response.content_length = len(body)
         try:
@@ -144,6 +153,8 @@ class BlobTransfers:
         except OSError:
             if request.transport:
                 request.transport.abort()
+        finally:
+            self._unsent_bytes -= Counter({flow: len(body)})
         return response
 
     async def _send_chunk(

@@ -171,8 +171,11 @@ def list_site_tasks(call: Call) -> site_api.SiteTaskList:
     get_rules(call)
     items = list_cell_site_tasks(call).tasks
     for answer in call.decode_cell_answers(site_api.SiteTaskList):
-        unmatched = list(items)
+        items_by_id = defaultdict(list)
+        for listed in items:
+            items_by_id[listed.id].append(listed)
         for added in answer.tasks:
+            unmatched = items_by_id[added.id]
             if item := next((x for x in unmatched if _is_same_record(x, added)), None):
                 unmatched.remove(item)
                 _add_use(item, added)
@@ -180,9 +183,9 @@ def list_site_tasks(call: Call) -> site_api.SiteTaskList:
                 items.append(added)
     task_indexes = {key: index for index, key in enumerate(dict.fromkeys(x.id for x in items))}
     items.sort(key=lambda x: (not x.lease_count, task_indexes[x.id], x.status != "replaced"))
-    for item in items:
-        item.spec = dict.fromkeys(_NULLABLE_SPEC_KEYS) | convert_to_table(item.spec)
-    return site_api.SiteTaskList(items)
+    null_keys = dict.fromkeys(_NULLABLE_SPEC_KEYS)
+    converted = (replace(item, spec=null_keys | convert_to_table(item.spec)) for item in items)
+    return site_api.SiteTaskList(call.builder.create_list(converted))
 
 
 def _is_same_record(first: site_api.SiteTask, second: site_api.SiteTask) -> bool:

@@ -11,7 +11,7 @@ from lomara.core.tasks.usage import get_month
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.usage_api import UsageDimension, UsageQuery, UsageReport, UsageRow
 
-# Bounds the size of a response, and the time for which it occupies the leader.
+# Bounds the size of a response.
 MAX_ROW_COUNT = 100_000
 
 _RowKey = tuple[str | None, str | None, str | None, str | None, str | None]
@@ -35,8 +35,8 @@ def _parse_dimensions(text: str) -> set[str]:
 
 def _list_records(call: Call) -> Iterator[tuple[str, TaskRecord]]:
     """Yield (task ID, record) for the tenants that the caller may access."""
-    for key, records in call.state.task_records.items():
-        for record in records:
+    for key, records in list(call.state.task_records.items()):
+        for record in list(records):
             if can_access_tenant(call.identity, record.spec.tenant):
                 yield key.partition("/")[2], record
 
@@ -58,14 +58,29 @@ def _check_row_count(rows: dict[_RowKey, UsageRow]) -> None:
 
 
 def get_usage(call: Call) -> UsageReport:
-    query, identity = call.decode_body(UsageQuery), call.identity
+    query = call.decode_body(UsageQuery)
     first = get_month(call.state.wall_time) if query.month is None else query.month
     first = _parse_month("month", first)
     last = first if query.last_month is None else _parse_month("last_month", query.last_month)
     if last < first:
         raise LomaraError("invalid", f"last_month={last} precedes month={first}")
-    dimensions = _parse_dimensions(query.group_by)
     rows: dict[_RowKey, UsageRow] = {}
+    report = UsageReport(first, last, [], [])
+    call.builder.add_steps(_sum_usage(call, _parse_dimensions(query.group_by), rows, report))
+    report.rows = call.builder.create_list(_sort_rows(rows))
+    return report
+
+
+def _sort_rows(rows: dict[_RowKey, UsageRow]) -> Iterator[UsageRow]:
+    for key in sorted(rows, key=lambda key: [part or "" for part in key]):
+        yield rows[key]
+
+
+def _sum_usage(
+    call: Call, dimensions: set[str], rows: dict[_RowKey, UsageRow], total: UsageReport
+) -> Iterator[None]:
+    """Fill `rows` and total.recorded_months, in one step for each record and each cell."""
+    identity, first, last = call.identity, total.month, total.last_month
     recorded_months = set()
     for task_id, record in _list_records(call):
         spec = record.spec
@@ -83,6 +98,7 @@ def get_usage(call: Call) -> UsageReport:
                 if can_access_site(identity, site):
                     _add_usage(rows, (*prefix, site if has_site else None), usage)
             _check_row_count(rows)
+        yield
     for report in call.decode_cell_answers(UsageReport):
         if report.month != first:
             raise LomaraError("stale", f"a cell is in month {report.month}; expected {first}")
@@ -90,8 +106,8 @@ def get_usage(call: Call) -> UsageReport:
         for row in report.rows:
             _add_usage(rows, (row.month, row.tenant, row.task, row.task_id, row.site), row)
         _check_row_count(rows)
-    keys = sorted(rows, key=lambda key: [part or "" for part in key])
-    return UsageReport(first, last, [rows[key] for key in keys], sorted(recorded_months))
+        yield
+    total.recorded_months = sorted(recorded_months)
 
 
 QUERIES: tuple[Query, ...] = (get_usage,)
