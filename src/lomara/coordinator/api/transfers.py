@@ -70,6 +70,7 @@ MAX_SUBMISSION_COUNT = 16
 MAX_DOWNLOAD_COUNT = 64
 MAX_UNSENT_ANSWER_BYTES = 256 * 2**20  # Likewise, of the answers that exceed CHUNK_BYTES.
 _DISK_THREAD_COUNT = 4
+_MAX_UNPACED_BYTES = 64 * 1024  # Of a copy. It costs less than the request that stores it.
 
 logger = logging.getLogger(__name__)
 
@@ -117,7 +118,8 @@ class BlobTransfers:
         await self._forwarder.pacer.wait_for_step(create_flow(Priority.TRANSFERS, identity))
 
     async def _pace_copy(self, remaining_bytes: int) -> int:
-        await self._wait_for_step(None)
+        if remaining_bytes > _MAX_UNPACED_BYTES:
+            await self._wait_for_step(None)
         return min(remaining_bytes, CHUNK_BYTES)
 
     async def _read_chunks(
