@@ -38,6 +38,21 @@ async def test_failure_in_evaluate_keeps_the_training(worker, tmp_path, statemen
     assert get_delta(worker, "box:2")["weight"][0] == 1
 
 
+async def test_exception_in_evaluate_leaves_no_state_for_the_next_lease(worker, tmp_path):
+    source = """
+        STEPS = [1]
+        def evaluate(model, context):
+            STEPS.append(100)
+            raise ValueError
+        def train(model, context): return TrainResult({"weight": model["weight"] + STEPS[-1]}, 1)
+    """
+    async with run_site(worker, install_trainer(tmp_path, source)):
+        await run_lease(worker, "box:1", evaluate=True)
+        await run_lease(worker, "box:2")
+
+    assert get_delta(worker, "box:2")["weight"][0] == 1
+
+
 @pytest.mark.parametrize("value", ["inf", "-inf", "nan", "1e31"])
 async def test_non_finite_scalar_is_sent_as_its_marker(worker, tmp_path, value):
     source = f"""

@@ -1,18 +1,22 @@
 """A box enforces the rules of `state_from` itself, whatever a grant says."""
 
+from contextlib import nullcontext
 from types import SimpleNamespace
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 from support.policies import write_policy
 
 from lomara.agent.site.local_tensors import LocalTensorFiles
 from lomara.agent.site.policy import load_policy
+from lomara.agent.site.storage import LeaseFiles
+from lomara.agent.training.frozen import FrozenTensors
 from lomara.agent.training.messages import LOCAL_INPUT_FILE_NAME, LOCAL_OUTPUT_FILE_NAME
 from lomara.agent.work import WorkError
 from lomara.protocol.local_tensors import LocalTensors
 from lomara.protocol.tasks import Member, PrivacySpec
-from lomara.protocol.tensors import serialize_tensors
+from lomara.protocol.tensors import serialize_tensors, view_tensors
 
 PRIVACY = PrivacySpec(clip_norm=1.0, max_epsilon=1.0)
 
@@ -24,7 +28,27 @@ def open_files(directory, task, **fields):
         members=[Member(task)], task_ids=(f"{task}-id",), local=local, **defaults | fields
     )
     policy = load_policy(write_policy(directory, datasets={"data": {}, "other": {}}))
-    return LocalTensorFiles(directory / "local", directory, grant, policy)
+    return LocalTensorFiles(create_lease_files(directory), grant, policy)
+
+
+def create_lease_files(directory):
+    (directory / "leases/lease").mkdir(parents=True, exist_ok=True)
+    return LeaseFiles("box:1", directory / "leases/lease", directory / "residuals/unused")
+
+
+def store_values(directory, task, value=1.0, is_acknowledged=True, **fields):
+    files, content = open_files(directory, task, **fields), {"head": np.full(3, value)}
+    (directory / "leases/lease" / LOCAL_OUTPUT_FILE_NAME).write_bytes(serialize_tensors(content))
+    files.stage_output()
+    create_lease_files(directory).close(is_acknowledged)  # As a restarted agent would.
+
+
+def read_input(directory, task):
+    files = open_files(directory, task)
+    files.prepare_input()
+    return view_tensors((directory / "leases/lease" / LOCAL_INPUT_FILE_NAME).read_bytes())["head"][
+        0
+    ]
 
 
 @pytest.mark.parametrize(
@@ -43,8 +67,7 @@ def open_files(directory, task, **fields):
 def test_values_reach_only_a_task_that_may_have_them(
     tmp_path, source_fields, task, fields, error_type
 ):
-    (tmp_path / LOCAL_OUTPUT_FILE_NAME).write_bytes(serialize_tensors({"head": np.ones(3)}))
-    open_files(tmp_path, "source", **source_fields).store_output()
+    store_values(tmp_path, "source", **source_fields)
     files = open_files(tmp_path, task, **fields)
 
     if error_type is None:
@@ -53,4 +76,46 @@ def test_values_reach_only_a_task_that_may_have_them(
         with pytest.raises(WorkError, match=error_type):
             files.prepare_input()
 
-    assert (tmp_path / LOCAL_INPUT_FILE_NAME).exists() == (error_type is None)
+    assert (tmp_path / "leases/lease" / LOCAL_INPUT_FILE_NAME).exists() == (error_type is None)
+
+
+@pytest.mark.parametrize(("is_acknowledged", "expected"), [(True, 2), (False, 1)])
+def test_values_advance_only_with_a_receipt(tmp_path, is_acknowledged, expected):
+    store_values(tmp_path, "source", 1)
+
+    store_values(tmp_path, "source", 2, is_acknowledged)
+
+    assert read_input(tmp_path, "source") == expected
+
+
+def test_lease_without_a_receipt_keeps_no_copy_of_its_source(tmp_path):
+    store_values(tmp_path, "source")
+
+    assert read_input(tmp_path, "later") == 1
+
+    assert not list(tmp_path.rglob("later@*"))
+
+
+def test_policy_that_removes_the_sources_trainer_ends_a_lease_that_has_copied_it(tmp_path):
+    store_values(tmp_path, "source")
+    files = open_files(tmp_path, "later", trainer="other")
+    files.prepare_input()
+    policy = load_policy(write_policy(tmp_path, datasets={"data": {}, "other": {}}))
+    files.check_source(policy)
+
+    with pytest.raises(WorkError, match="local_tensors_forbidden"):
+        files.check_source(replace(policy, trainers={"other": policy.trainers["trainer"]}))
+
+
+@pytest.mark.parametrize("is_trained_in_place", [False, True])
+def test_result_may_omit_local_tensors_only_if_it_trained_them_in_place(
+    tmp_path, is_trained_in_place
+):
+    (path := tmp_path / "frozen").write_bytes(serialize_tensors({"head": np.ones(3)}))
+    frozen = FrozenTensors(str(path), {"head"})
+    frozen.load_trainer_tensors()["head"] += is_trained_in_place
+
+    with (
+        nullcontext() if is_trained_in_place else pytest.raises(WorkError, match="invalid_tensors")
+    ):
+        frozen.restore_placeholders({})

@@ -110,6 +110,29 @@ def test_task_with_a_residual_does_not_follow_itself(scenario):
         scenario.queue(first, "lossy")
 
 
+def test_task_with_local_tensors_does_not_follow_itself(scenario):
+    scenario.submit("personal", local_tensors=("head",), max_staleness=2)
+    for box in "ac":
+        scenario.join(box, features=(QUEUED_GRANTS_FEATURE, "local_tensors", "frozen_tensors"))
+    first = scenario.grant("a", "personal")
+    scenario.publish_version("personal")
+
+    with pytest.raises(LomaraError, match="cannot follow"):
+        scenario.queue(first, "personal")
+
+
+@pytest.mark.parametrize("withdrawn", ["first", "second", "task"])
+def test_withdrawal_revokes_a_lease_that_may_copy_that_tasks_local_tensors(scenario, withdrawn):
+    scenario.join("a", features=("local_tensors", "frozen_tensors"))
+    for name, source in (("first", None), ("second", "first"), ("third", "second")):
+        scenario.submit(name, local_tensors=("head",), state_from=source)
+    lease = find_lease(scenario.state, scenario.grant("a", "third"))
+
+    scenario.apply(commands.SetSiteRules("site", SiteRules(withdrawals=(f"tenant/{withdrawn}",))))
+
+    assert lease.running == (withdrawn == "task")
+
+
 def test_fresher_successor_hides_no_stale_lease_from_a_seal(scenario):
     first, other = scenario.grant("a"), scenario.grant("b")
     scenario.publish_version()

@@ -123,6 +123,17 @@ def test_missing_mismatched_and_infinite_values_fail_with_their_cause(client):
     client.cancel_task("infinite")
 
 
+def test_rejected_update_leaves_the_boxs_values_as_they_were(client):
+    keys = {"sites": ("b",), "min_updates": 1, "target_updates": 1, "max_update_norm": 10.0}
+    submit_task(client, "rejected", config={"step": 1000.0}, **keys)
+    wait_until(lambda: client.get_task("rejected").error_counts.get("invalid"))
+    client.cancel_task("rejected")
+
+    client.fork_task("rejected", "after-rejection", {"max_versions": 0, "evaluation_box_count": 1})
+
+    assert get_heads(client, "after-rejection") == {"b": 1000}
+
+
 @pytest.mark.skipif(not shutil.which("bwrap"), reason="needs bubblewrap")
 def test_sandboxed_bundle_keeps_them_too(client, tmp_path):
     (tmp_path / "code").mkdir()

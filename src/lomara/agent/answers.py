@@ -90,23 +90,27 @@ class UnansweredUpdates:
             await asyncio.wait(waiters)
 
     async def resolve_earlier_updates(self, grant: Grant) -> None:
-        """Wait for the answers that decide which residual the update of `grant` carries.
+        """Wait for the answers that decide the residual and the local tensors of `grant`.
 
-        A box has one lease of a job at a time, so the cluster has already decided them.
+        With a residual, a box has one lease of a job at a time, so the cluster has already decided
+        them. Otherwise one may be open, and a Resolve would abandon it.
         """
-        if grant.encoding in RESIDUAL_ENCODINGS:
-            for lease_id, update in list(self._updates.items()):
-                if update.grant is None:
-                    continue
-                if any(member not in update.grant.members for member in grant.members):
-                    continue  # Neither the same job, nor one that was split into it.
-                if update.grant.base_versions >= grant.base_versions:
-                    continue  # Only a rejected update's base version is leased again.
-                while not update.removed.is_set():
-                    with contextlib.suppress(TimeoutError):
-                        async with asyncio.timeout(_RESOLVE_INTERVAL_SECONDS):
+        has_residual = grant.train and grant.encoding in RESIDUAL_ENCODINGS
+        if not (has_residual or grant.local):
+            return
+        for lease_id, update in list(self._updates.items()):
+            if update.grant is None:
+                continue
+            if any(member not in update.grant.members for member in grant.members):
+                continue  # Neither the same job, nor one that was split into it.
+            if update.grant.base_versions >= grant.base_versions:
+                continue  # Only a rejected update's base version is leased again.
+            while not update.removed.is_set():
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(_RESOLVE_INTERVAL_SECONDS):
+                        if has_residual:
                             await self._request_answer(lease_id)
-                            await update.removed.wait()
+                        await update.removed.wait()
 
     def handle_answer(self, answer: Receipt | Rejection) -> None:
         if update := self._remove_update(answer.lease):

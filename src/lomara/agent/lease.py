@@ -330,8 +330,7 @@ class Lease:
             if not self.uplink_mbps:
                 self.work.set_suspended(True)
             await self._download_model(self.work)
-            if self.grant.train:
-                await self._context.resolve_earlier_updates(self.grant)
+            await self._context.resolve_earlier_updates(self.grant)
         self._end_phase()
         result = await self.work.compute_result()
         self._end_phase()

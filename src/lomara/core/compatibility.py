@@ -13,6 +13,14 @@ def _has_version_5(state: ClusterState) -> bool:
     return state.cluster_version >= 5
 
 
+# Local tensors.
+
+
+def guards_local_tensors(state: ClusterState) -> bool:
+    """Their leases await the previous receipt, and end with a withdrawal from a source."""
+    return _has_version_5(state)
+
+
 # Blobs, receipts and histories.
 
 

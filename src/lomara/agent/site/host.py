@@ -109,7 +109,7 @@ class SiteHost(BoxHost):
         history = self._task_histories.setdefault(key, TaskHistory())
         work = self._works[grant.lease] = TrainerWork(
             grant,
-            self.policy,
+            lambda: self.policy,
             self.state,
             self._pool,
             self._devices,

@@ -10,6 +10,7 @@ from typing import Literal
 import msgspec
 
 from lomara.agent.site.policy import Policy, encode_settings
+from lomara.agent.site.storage import LeaseFiles
 from lomara.agent.training.messages import LOCAL_INPUT_FILE_NAME, LOCAL_OUTPUT_FILE_NAME
 from lomara.agent.work import WorkError
 from lomara.protocol.box import Grant
@@ -33,9 +34,9 @@ class _Origin(msgspec.Struct):
 class LocalTensorFiles:
     """The files of one lease whose grant has `local`. Every method reads or writes the disk."""
 
-    def __init__(self, root: Path, lease_directory: Path, grant: Grant, policy: Policy) -> None:
-        self._root, self._lease_directory = root, lease_directory
-        self._grant, self._policy = grant, policy
+    def __init__(self, files: LeaseFiles, grant: Grant, policy: Policy) -> None:
+        self._files, self._grant, self._policy = files, grant, policy
+        self._source: _Origin | None = None  # Of the other task's values that the lease has.
         self._path = self._get_path(grant.members[0].task, "".join(grant.task_ids))
         settings = encode_settings(policy.datasets[grant.dataset]).encode()
         self._origin = _Origin(grant.trainer, compute_digest(settings), grant.privacy is not None)
@@ -43,50 +44,45 @@ class LocalTensorFiles:
     def _get_path(self, task: str, task_id: str) -> Path:
         """Only a lease of the same tenant and dataset finds the file."""
         key = msgspec.json.encode((self._grant.tenants, self._grant.dataset, task_id))
-        return self._root / f"{msgspec.convert(task, Name)}@{compute_digest(key)}.safetensors"
+        name = f"{msgspec.convert(task, Name)}@{compute_digest(key)}.safetensors"
+        return self._files.local_tensor_directory / name
 
     def prepare_input(self) -> None:
-        """Give the lease the task's values. Its first lease copies those of its nearest source."""
+        """Give the lease the task's values, or until its first receipt its nearest source's."""
         local = self._grant.local
         assert local is not None
-        if not self._path.exists():
-            paths = (self._get_path(*source) for source in local.sources)
-            if (source_path := next(filter(Path.exists, paths), None)) is None:
-                if local.requires_source:
-                    raise WorkError(NO_LOCAL_TENSORS_ERROR)
-                return
-            self._check_source(_read_origin(source_path))
-            self._store_tensors(source_path)
-        if _read_origin(self._path).is_private and not self._origin.is_private:
+        paths = (self._path, *(self._get_path(*source) for source in local.sources))
+        if (path := next(filter(Path.exists, paths), None)) is None:
+            if local.requires_source:
+                raise WorkError(NO_LOCAL_TENSORS_ERROR)
+            return
+        origin = _read_origin(path)
+        if origin.is_private and not self._origin.is_private:
             raise WorkError(LOCAL_TENSORS_FORBIDDEN_ERROR)
-        shutil.copyfile(self._path, self._lease_directory / LOCAL_INPUT_FILE_NAME)
+        self._source = None if path == self._path else origin
+        self.check_source(self._policy)
+        shutil.copyfile(path, self._files.directory / LOCAL_INPUT_FILE_NAME)
 
-    def _check_source(self, source: _Origin) -> None:
-        """The policy must still allow the code and the data from which the values came."""
-        is_code_allowed = source.trainer in self._policy.trainers
+    def check_source(self, policy: Policy) -> None:
+        """`policy` must still allow the code and the data from which the values came."""
+        if (source := self._source) is None:
+            return
+        is_code_allowed = source.trainer in policy.trainers
         if source.trainer.startswith(BUNDLE_PREFIX):
-            is_code_allowed = self._policy.is_bundle_allowed(
-                source.trainer.removeprefix(BUNDLE_PREFIX)
-            )
-        if (
-            not is_code_allowed
-            or source.dataset_digest != self._origin.dataset_digest
-            or (source.is_private and not self._origin.is_private)
-        ):
+            is_code_allowed = policy.is_bundle_allowed(source.trainer.removeprefix(BUNDLE_PREFIX))
+        if not is_code_allowed or source.dataset_digest != self._origin.dataset_digest:
             raise WorkError(LOCAL_TENSORS_FORBIDDEN_ERROR)
 
-    def store_output(self) -> None:
+    def stage_output(self) -> None:
         """Call once the lease's update has passed the box's checks."""
+        metadata = {_ORIGIN_KEY: msgspec.json.encode(self._origin).decode()}
         try:
-            self._store_tensors(self._lease_directory / LOCAL_OUTPUT_FILE_NAME)
+            tensors = view_tensors(map_file(self._files.directory / LOCAL_OUTPUT_FILE_NAME))
         except (FileNotFoundError, LomaraError) as error:
             raise WorkError("invalid_tensors") from error
-
-    def _store_tensors(self, source_path: Path) -> None:
-        metadata = {_ORIGIN_KEY: msgspec.json.encode(self._origin).decode()}
-        content = serialize_tensors(view_tensors(map_file(source_path)), metadata)
-        self._root.mkdir(mode=0o700, exist_ok=True)
-        write_file_atomically(self._path, content, 0o600)
+        self._files.staging_directory.mkdir(mode=0o700)
+        path = self._files.staging_directory / self._path.name
+        write_file_atomically(path, serialize_tensors(tensors, metadata), 0o600)
 
 
 def _read_origin(path: Path) -> _Origin:

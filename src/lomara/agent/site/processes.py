@@ -147,10 +147,9 @@ class TrainerProcess:
             raise WorkError(error_type)
 
     async def execute_request(self, request: WorkRequest) -> WorkReply:
-        """A failure or a cancellation ends the process and its descendants, with two exceptions.
+        """A failure or a cancellation ends the process and its descendants.
 
-        A cancellation leaves an import running, which may take longer than any one lease. An
-        exception in `evaluate` leaves the process to train.
+        But a cancellation leaves an import running, which may take longer than any one lease.
         """
         await self.wait_until_loaded()
         self.request_count += 1
@@ -170,7 +169,7 @@ class TrainerProcess:
             raise
         self._worker_ids = set(reply.worker_ids)
         self.has_job_files |= reply.has_changed_files
-        if reply.has_replicas or (request.train and (reply.error_type or reply.member_error_type)):
+        if reply.has_replicas or reply.error_type or reply.member_error_type:
             await self.stop()
         if reply.error_type is None:
             return reply

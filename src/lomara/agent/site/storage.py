@@ -22,12 +22,14 @@ from lomara.runtime.files import (
     create_state_directory,
     delete_directory,
     lock_directory,
+    sync_directory,
     write_file_atomically,
 )
 
 logger = logging.getLogger(__name__)
 
 LOG_DIRECTORY_NAME = "trainer-logs"
+_LOCAL_TENSOR_DIRECTORY_NAME = "local-tensors"
 _RECORD_FILE_NAME = "lease.json"
 # A record that was written without fsync, so a power loss may leave any part of it.
 _UNSYNCED_RECORD_FILE_NAME = "unsynced-lease.json"
@@ -62,13 +64,23 @@ class LeaseFiles:
     directory: Path
     residual_path: Path
 
+    @property
+    def local_tensor_directory(self) -> Path:
+        return self.directory.parents[1] / _LOCAL_TENSOR_DIRECTORY_NAME
+
+    @property
+    def staging_directory(self) -> Path:
+        """Its file enters local_tensor_directory with the update's receipt."""
+        return self.directory / "next-local-tensors"
+
     def mark_upload_start(self, upload: msgspec.Struct) -> None:
         """From now on, a restarted agent resumes this update, or asks for its answer.
 
-        After a power loss, only a residual needs the answer. The update's file is not synced.
+        After a power loss, only a residual or local tensors need the answer. The update's file is
+        not synced.
         """
         (self.directory / MODEL_FILE_NAME).unlink()
-        if (self.directory / RESIDUAL_FILE_NAME).exists():
+        if (self.directory / RESIDUAL_FILE_NAME).exists() or self.staging_directory.exists():
             self.save_record(upload)
         else:
             (self.directory / _UNSYNCED_RECORD_FILE_NAME).write_bytes(self._encode_record(upload))
@@ -85,7 +97,11 @@ class LeaseFiles:
         return None if upload is None else msgspec.convert(upload, upload_type, str_keys=True)
 
     def close(self, is_acknowledged: bool) -> None:
-        """Delete the files. The residual of an acknowledged update replaces the job's last one."""
+        """Delete the files. An acknowledged update's residual and local tensors become current."""
+        for path in self.staging_directory.glob("*.safetensors") if is_acknowledged else ():
+            self.local_tensor_directory.mkdir(mode=0o700, exist_ok=True)
+            path.replace(self.local_tensor_directory / path.name)
+            sync_directory(self.local_tensor_directory)
         next_residual_path = self.directory / RESIDUAL_FILE_NAME
         if is_acknowledged and next_residual_path.exists():
             self.residual_path.parent.mkdir(mode=0o700, exist_ok=True)
@@ -104,7 +120,7 @@ class StateDirectory:
         self.egress_log_path = path / "egress.jsonl"
         self.bundle_directory = path / "bundles"
         self.cache = FileCache(path / "cache")
-        self.local_tensor_directory = path / "local-tensors"
+        self.local_tensor_directory = path / _LOCAL_TENSOR_DIRECTORY_NAME
         self.sum_ledger_path = path / "sums" / "ledger.sqlite"
         self._lease_root = path / "leases"
         self.exchange_directory = path / "sandboxes"

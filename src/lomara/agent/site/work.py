@@ -77,7 +77,7 @@ class TrainerWork:
     def __init__(
         self,
         grant: Grant,
-        policy: Policy,
+        get_policy: Callable[[], Policy],
         state: StateDirectory,
         pool: TrainerPool,
         device_allocator: DeviceAllocator,
@@ -92,7 +92,8 @@ class TrainerWork:
         self._timer = LeaseTimer()
         self._deadline = time.monotonic() + clock.to_real_seconds(grant.timeout_seconds)
         self._grant = grant
-        self._policy = policy
+        self._get_policy = get_policy
+        self._policy = policy = get_policy()  # The lease ends if its rules in that change.
         self._programs = programs
         self._pool = pool
         self._device_allocator = device_allocator
@@ -107,9 +108,7 @@ class TrainerWork:
         self._files = state.create_lease_files(grant)
         self._residual_path = self._files.residual_path  # The one that the update carries.
         self._model_path = self._files.directory / MODEL_FILE_NAME
-        self._local_files = grant.local and LocalTensorFiles(
-            state.local_tensor_directory, self._files.directory, grant, policy
-        )
+        self._local_files = grant.local and LocalTensorFiles(self._files, grant, policy)
         self.version_cache = VersionFiles(state.cache, grant, self._model_path)
         self._cache, self._frozen_path = state.cache, get_frozen_path(state.cache, grant)
         if self._frozen_path is not None:
@@ -147,8 +146,11 @@ class TrainerWork:
             await self._wait_for_import()
             if self._local_files:
                 await asyncio.to_thread(self._local_files.prepare_input)
+                self._check_source()
             if not self._grant.train:
-                return WorkResult(metrics=await self._evaluate_model())
+                metrics = await self._evaluate_model()
+                self._check_source()
+                return WorkResult(metrics=metrics)
             if self._grant.encoding in RESIDUAL_ENCODINGS:
                 await self._prepare_residual()
             reply = await self._run_trainer(train=True)
@@ -171,9 +173,15 @@ class TrainerWork:
             result = WorkResult()
             result.update = await asyncio.to_thread(self._clip_update, summary, privacy.clip_norm)
         if self._local_files and summary.sample_count:
-            await asyncio.to_thread(self._local_files.store_output)
+            await asyncio.to_thread(self._local_files.stage_output)
+        self._check_source()
         save_upload(self._files, self._grant, self._policy, result, self._deadline)
         return result
+
+    def _check_source(self) -> None:
+        """The present policy decides whether another task's local tensors may be used."""
+        if self._local_files:
+            self._local_files.check_source(self._get_policy())
 
     def set_suspended(self, is_suspended: bool) -> None:
         self._is_suspended = is_suspended

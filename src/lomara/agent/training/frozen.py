@@ -53,6 +53,7 @@ class FrozenTensors:
 
     def restore_placeholders(self, trained: Mapping[str, Array]) -> dict[str, Array]:
         """Return `trained` as the stored model has it. It may omit any frozen tensor."""
+        self._check_omitted_locals(trained)
         result = dict(trained)
         for name, original in self.tensors.items():
             array = trained.get(name, self._received.get(name, original))
@@ -65,6 +66,20 @@ class FrozenTensors:
                 raise error
             result[name] = np.empty(PLACEHOLDER_SHAPE, original.dtype)
         return result
+
+    def _check_omitted_locals(self, trained: Mapping[str, Array]) -> None:
+        """A trainer that omits them has trained them in place, or else a copy, which is lost."""
+        names = sorted(self._local_names - trained.keys())
+        if names and all(
+            _is_unchanged(self._received.get(name, self.tensors[name]), self.tensors[name])
+            for name in names
+        ):
+            error = WorkError("invalid_tensors")
+            error.add_note(
+                f"the result lacks local tensor {names[0]!r}; return it, and the box keeps it "
+                "without uploading it"
+            )
+            raise error
 
 
 def _has_type(array: Array, expected: Array | None) -> bool:

@@ -4,13 +4,14 @@ from msgspec.structs import replace
 
 from lomara.core.cells.outbox import broadcast_setting
 from lomara.core.commands import SetSiteRules
+from lomara.core.compatibility import guards_local_tensors
 from lomara.core.context import Context
 from lomara.core.leases.lifecycle import get_lease_tasks, revoke_lease
 from lomara.core.site_state import get_record_key
 from lomara.core.state import Box, ClusterState, Lease
 from lomara.core.tasks.records import get_lease_record
 from lomara.protocol.box import Capacity
-from lomara.protocol.eligibility import get_bundle_key, is_withdrawn
+from lomara.protocol.eligibility import get_bundle_key, get_withdrawal_key, is_withdrawn
 from lomara.protocol.site_api import SiteRules
 
 _DEFAULT_RULES = SiteRules()
@@ -44,12 +45,15 @@ def set_declared_capacity(context: Context, box: Box, declared: Capacity) -> Non
 def set_site_rules(context: Context, site: str, rules: SiteRules) -> None:
     """Revoke the leases that the rules forbid. Completed uploads are still acknowledged."""
     state = context.state
+    added_withdrawals = set(rules.withdrawals).difference(get_site_rules(state, site).withdrawals)
     state.site_rules[site] = rules
     broadcast_setting(state, SetSiteRules(site, rules))
     for box in context.box_table.get_columns().list_site_boxes(site):
         set_declared_capacity(context, box, get_declared_capacity(box))
         for lease in list(box.leases.values()):
-            if lease.is_interruptible and _is_forbidden(state, box, lease):
+            if lease.is_interruptible and (
+                _is_forbidden(state, box, lease) or _has_source(state, lease, added_withdrawals)
+            ):
                 revoke_lease(context, lease)
         context.observer.on_box_changed(box)
 
@@ -60,6 +64,15 @@ def _is_lease_withdrawn(state: ClusterState, capacity: Capacity, lease: Lease) -
         is_withdrawn(capacity, [records[-1].spec.tenant], [name])
         for name, task_id in lease.task_keys
         if (records := state.task_records.get(get_record_key(name, task_id)))
+    )
+
+
+def _has_source(state: ClusterState, lease: Lease, withdrawal_keys: set[str]) -> bool:
+    """Whether the lease may copy the local tensors of one of these tasks. A later grant cannot."""
+    return guards_local_tensors(state) and any(
+        get_withdrawal_key(task.spec.tenant, name) in withdrawal_keys
+        for task in state.find_tasks(lease.task_keys)
+        for name, _ in task.info.state_sources
     )
 
 

@@ -11,6 +11,7 @@ The box starts it without asking, so each rule that could fail by then is ensure
 """
 
 from lomara.core.commands import GrantLease
+from lomara.core.compatibility import guards_local_tensors
 from lomara.core.context import Context
 from lomara.core.jobs.demand import get_latest_version
 from lomara.core.leases.lifecycle import (
@@ -70,6 +71,7 @@ def can_follow(state: ClusterState, job: Job, predecessor: Lease) -> bool:
         and predecessor.box not in job.next_leases
         and get_base_version(predecessor) < get_latest_version(state, job)
         and spec.encoding == "native"  # The predecessor's answer decides the residual.
+        and not (spec.local_tensors and guards_local_tensors(state))  # It decides those too.
         and not exceeds_max_leases(state, job)
     )
 
