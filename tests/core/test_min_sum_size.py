@@ -6,10 +6,12 @@ from support.families import upload_update
 from support.scenario import FAMILY, WORKER
 
 from lomara.core import commands
+from lomara.leadership.controller import Controller
 from lomara.leadership.credits import CreditLedger
 from lomara.leadership.gateways import create_round_deadlines
 from lomara.leadership.pools import WorkerPools
 from lomara.protocol import link
+from lomara.protocol.box import Extend, Resolve
 from lomara.protocol.gateways import MAX_HOLD_SECONDS
 from lomara.protocol.site_api import SiteRules
 
@@ -150,3 +152,58 @@ def test_missing_box_is_leased_to_the_worker_whose_sum_is_deferred():
     pools.plan(site.state.workers)
 
     assert pools.choose_worker(site.get_job(), site.state.boxes["d"], 10) == WORKER
+
+
+def test_other_boxes_replace_an_incomplete_repetition_and_the_status_names_it():
+    site = Site(2, "abcde")
+    site.submit(min_updates=2, max_staleness=0)
+    site.advance(119)
+    site.report(link.BoxLeft("c", 1, 0.0))
+    controller = Controller(site.state)
+    leases = site.hold_updates("ab")
+
+    site.report(link.SumIncomplete(leases, ("c",)))
+    controller.plan()
+
+    assert set(site.get_job().leases) == set("abde")
+    assert "at site site wait for c" in controller.explain_share("task").incomplete_sum
+
+
+def test_sum_does_not_wait_for_boxes_that_may_only_repeat_another():
+    site = Site(2, "abcd")
+    site.submit(min_updates=4)
+    site.report(link.SumIncomplete(site.hold_updates("a"), ("b",)))
+    site.report(link.BoxLeft("b", 1, 0.0))
+    site.apply(commands.RemoveBoxes(["b"]))
+
+    assert not site.is_deferred(site.hold_updates("cd"))
+
+
+@pytest.mark.parametrize("cluster_version", [4, 5])
+def test_gateway_reports_incomplete_sums_only_from_version_5(cluster_version):
+    site = Site(2, "ab")
+    site.submit()
+    site.state.cluster_version = cluster_version
+
+    (deadline,) = create_round_deadlines(site.state, [site.get_job()]).deadlines.values()
+
+    assert deadline.accepts_incomplete_sums == (cluster_version == 5)
+
+
+@pytest.mark.parametrize(("cluster_version", "decision"), [(4, "open"), (5, "rejected")])
+def test_extension_does_not_lengthen_the_wait_for_an_offline_gateway(cluster_version, decision):
+    site = Site(2, "ab")
+    site.submit()
+    site.state.cluster_version = cluster_version
+    (lease_id,) = site.hold_updates("a")
+    lease = site.state.boxes["a"].leases[lease_id]
+    lease.deadline = lease.start_time + 20
+    site.start_gateway("site/lost/0", 2)
+    site.apply(commands.MoveLease(lease_id, "site/lost/0"))
+    site.apply(commands.EndSession("site/lost/0"))
+    site.report(link.BoxSent(Extend(lease_id, 120.0)))
+
+    site.state.time = lease.start_time + 20 + 120 + 21
+    site.report(link.BoxSent(Resolve(lease_id)))
+
+    assert lease.decision == decision

@@ -228,6 +228,8 @@ class Gateway(Worker):
             if answer:
                 self._send_to_box(ticket.lease, answer)
                 self.cluster.auditor.record_answer(answer)
+            else:
+                self._report(link.BoxSent(Resolve(ticket.lease)))
             self._started_lease_ids.remove(ticket.lease)
 
         self._started_lease_ids.add(ticket.lease)

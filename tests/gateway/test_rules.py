@@ -21,6 +21,7 @@ from lomara.protocol.link import (
     RoundDeadline,
     RoundDeadlines,
 )
+from lomara.protocol.quantization import Quantization
 
 DEADLINE = RoundDeadline(due_time=300.0, round_seconds=300.0, min_base_version=3, is_final=False)
 LEASE_TERMS = {"train": True, "due_time": 100.0}
@@ -240,3 +241,31 @@ def test_policy_error_names_the_key(tmp_path, text, message):
 
     with pytest.raises(LomaraError, match=message):
         load_gateway_policy(tmp_path / "gateway.toml")
+
+
+def test_affinity_entry_leaves_only_if_min_sum_size_members_trained_both_tasks():
+    updates = [create_update(f"{box}:1") for box in "abc"]
+    for update, empty_task in zip(updates, ("", "y", "z"), strict=True):
+        update.members = {empty_task: MemberWeight(0, 0.0)} if empty_task else None
+        update.affinity = [[0.6 * (empty_task not in (x, y)) for x in "xyz"] for y in "xyz"]
+
+    for update in pool_updates(updates, 2, tasks="xyz"):
+        expected = [[0.6, 0.4, 0.4], [0.4, 0.4, 0.0], [0.4, 0.0, 0.4]]
+        assert update.affinity == [pytest.approx(row) for row in expected]
+
+
+@pytest.mark.parametrize(
+    ("min_bits", "is_clipped", "is_refused"),
+    [(0.0, False, True), (3.9, False, True), (4.0, False, False), (4.0, True, True)],
+)
+def test_gateway_refuses_an_update_whose_lease_allows_too_few_bits(
+    min_bits, is_clipped, is_refused
+):
+    context = mock.Mock(policy=GatewayPolicy(min_sum_size=2), get_memory_share=round)
+    terms = Quantization(0.25, 100, 100, min_bits_per_parameter=min_bits, is_clipped=is_clipped)
+    refusal = pytest.raises(LomaraError, match="too few bits")
+    with (
+        contextlib.closing(GatewaySumWriter(context, None, None)) as writer,
+        refusal if is_refused else contextlib.nullcontext(),
+    ):
+        writer.check_ticket(mock.Mock(quantization=terms))

@@ -12,7 +12,7 @@ import threading
 from collections import Counter
 from collections.abc import Collection
 from pathlib import Path
-from typing import Literal
+from typing import Literal, TypeVar
 
 import msgspec
 
@@ -28,6 +28,10 @@ _RECORD_SUFFIX = ".json"
 _DATA_SUFFIX = ".update"
 _MEMBERS_SUFFIX = ".members"
 _COPY_SUFFIX = ".copy"
+# A record's first field is the digest of the bytes after it. Release 0.5.0 wrote none.
+_CHECKSUM_PREFIX = b'{"checksum":"'
+
+_Record = TypeVar("_Record")
 
 
 class UpdateRecord(msgspec.Struct):
@@ -40,6 +44,21 @@ class UpdateRecord(msgspec.Struct):
 class _MembersRecord(msgspec.Struct):
     format_version: Literal[1]
     leases: list[str]
+
+
+def _encode_record(record: msgspec.Struct) -> bytes:
+    fields = msgspec.json.encode(record).removeprefix(b"{")
+    return _CHECKSUM_PREFIX + compute_digest(fields).encode() + b'",' + fields
+
+
+def _load_record(path: Path, record_type: type[_Record]) -> _Record:
+    """Raise ValueError or msgspec.DecodeError if it is damaged."""
+    content = path.read_bytes()
+    if content.startswith(_CHECKSUM_PREFIX):
+        checksum, _, fields = content.removeprefix(_CHECKSUM_PREFIX).partition(b'",')
+        if checksum != compute_digest(fields).encode():
+            raise ValueError(f"{path.name} does not match its checksum")
+    return msgspec.json.decode(content, type=record_type)
 
 
 def _sync_file(path: Path) -> None:
@@ -61,7 +80,7 @@ class HeldUpdates:
     def save_update(self, record: UpdateRecord, slot: Slot) -> None:
         self.delete_update(record.lease)
         slot.save(self._get_path(record.lease, _DATA_SUFFIX))
-        self._get_path(record.lease, _RECORD_SUFFIX).write_bytes(msgspec.json.encode(record))
+        self._get_path(record.lease, _RECORD_SUFFIX).write_bytes(_encode_record(record))
         self._unsynced_lease_ids.add(record.lease)
 
     def sync_updates(self) -> None:
@@ -120,7 +139,7 @@ class HeldUpdates:
                 self._get_path(lease_id, suffix).unlink(missing_ok=True)
 
     def save_members(self, sum_id: str, lease_ids: Collection[str]) -> None:
-        record = msgspec.json.encode(_MembersRecord(1, sorted(lease_ids)))
+        record = _encode_record(_MembersRecord(1, sorted(lease_ids)))
         with self._deletion_lock:  # Wait for a deletion of this path that has timed out.
             path = self._get_path(sum_id, _MEMBERS_SUFFIX)
         write_file_atomically(path, record)
@@ -139,19 +158,19 @@ class HeldUpdates:
         for path in self._directory.glob(f"*{_RECORD_SUFFIX}"):
             data_path = path.with_suffix(_DATA_SUFFIX)
             try:
-                record = msgspec.json.decode(path.read_bytes(), type=UpdateRecord)
+                record = _load_record(path, UpdateRecord)
                 if data_path.stat().st_size >= record.upload.size:
                     updates[record.lease] = (record, data_path)
                     used_paths |= {path, data_path}
-            except (OSError, msgspec.DecodeError) as error:
+            except (OSError, ValueError, msgspec.DecodeError) as error:
                 logger.warning("dropping the held update %s: %s", path.name, error)
         try:
             for path in self._directory.glob(f"*{_MEMBERS_SUFFIX}"):
-                lease_ids = msgspec.json.decode(path.read_bytes(), type=_MembersRecord).leases
+                lease_ids = _load_record(path, _MembersRecord).leases
                 if updates.keys() & lease_ids:
                     groups.append(lease_ids)
                     used_paths.add(path)
-        except (OSError, msgspec.DecodeError) as error:
+        except (OSError, ValueError, msgspec.DecodeError) as error:
             logger.warning("dropping every held update, whose sums are unknown: %s", error)
             updates, groups, used_paths = {}, [], set()
         counts = Counter(lease_id for group in groups for lease_id in group)

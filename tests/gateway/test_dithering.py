@@ -1,0 +1,95 @@
+"""A min_sum_size sum of two `int8` or `bfloat16` updates does not show either of them."""
+
+import asyncio
+import contextlib
+from types import SimpleNamespace
+from unittest import mock
+
+import ml_dtypes
+import numpy as np
+import pytest
+from support.gateway_updates import create_update
+
+from lomara.aggregator.commit import Batch
+from lomara.aggregator.sums import SpooledUpdate
+from lomara.gateway.policy import GatewayPolicy
+from lomara.gateway.sums import GatewaySumWriter
+from lomara.protocol.tensors import (
+    compute_digest,
+    encode_update,
+    parse_layout,
+    serialize_tensors,
+    view_tensors,
+)
+
+SIZE = 1024
+WEIGHTS = (1009, 1013)
+MODEL = serialize_tensors({"weight": np.zeros(SIZE, np.float32), "count": np.array(0)})
+
+
+def create_bodies(encoding, seeds=(0, 1)):
+    bodies = []
+    for seed in seeds:
+        delta = 0.01 * np.random.default_rng(seed).standard_normal(SIZE, np.float32)
+        delta[:10] = 0
+        bodies.append(encode_update(MODEL, {"weight": delta, "count": np.array(3)}, encoding).data)
+    return bodies
+
+
+async def compute_sum(bodies, encoding, min_sum_size):
+    context = mock.Mock(policy=GatewayPolicy(min_sum_size=min_sum_size), get_memory_share=round)
+    context.buffers.allocate = lambda size: memoryview(bytearray(size))
+    context.compute_threads.run = asyncio.to_thread
+    updates = [create_update(f"box{weight}:1", 1.0, weight) for weight in WEIGHTS]
+    with contextlib.closing(GatewaySumWriter(context, None, None)) as writer:
+        for update, body in zip(updates, bodies, strict=True):
+            ticket = SimpleNamespace(tasks=("task",), encoding=encoding, quantization=None)
+            slot = mock.AsyncMock(is_file=False, map_data=mock.Mock(return_value=body))
+            slot.load_data.return_value = body
+            layout, digest = parse_layout(MODEL), compute_digest(body)
+            writer._members[update.lease] = SpooledUpdate(ticket, layout, slot, digest, None)
+        tensors = view_tensors(await writer._compute_sum(Batch("key", updates)))
+    assert tensors["count"] == 3 * sum(WEIGHTS)
+    return tensors["weight"].astype(np.float64)
+
+
+def list_grid_values(body):
+    """Return the values that the update could have, and those that it has."""
+    tensors = view_tensors(body)
+    if "__scales__" in tensors:
+        scale = float(tensors["__scales__"][0])
+        return scale * np.arange(-127, 128), scale * tensors["weight"].astype(np.float64)
+    grid = np.arange(0x3A00, 0x3D40, dtype=np.uint16).view(ml_dtypes.bfloat16).astype(np.float64)
+    return np.concatenate([-grid[::-1], [0], grid]), tensors["weight"].astype(np.float64)
+
+
+def measure_recovered_fraction(total, bodies):
+    """Guess each value of the first update as the one that leaves the second on its own grid."""
+    (first_grid, expected), (second_grid, _) = map(list_grid_values, bodies)
+    remainders = (total[:, None] - WEIGHTS[0] * first_grid) / WEIGHTS[1]
+    indexes = np.searchsorted(second_grid, remainders).clip(1, len(second_grid) - 1)
+    errors = np.minimum(*(abs(remainders - second_grid[indexes - x]) for x in (0, 1)))
+    return np.mean(first_grid[errors.argmin(axis=1)] == expected)
+
+
+@pytest.mark.parametrize("encoding", ["int8", "bfloat16"])
+async def test_sum_does_not_show_its_members(encoding):
+    bodies = create_bodies(encoding)
+
+    exact, pooled = [await compute_sum(bodies, encoding, size) for size in (1, 2)]
+
+    assert measure_recovered_fraction(exact, bodies) > 0.5
+    assert measure_recovered_fraction(pooled, bodies) < 0.03
+    assert np.linalg.norm(pooled - exact) < 0.01 * np.linalg.norm(exact)
+    assert not pooled[:10].any()
+    np.testing.assert_array_equal(await compute_sum(bodies, encoding, 2), pooled)
+
+
+@pytest.mark.parametrize("encoding", ["int8", "bfloat16"])
+@pytest.mark.parametrize("seed", range(5))
+async def test_sum_of_equal_updates_stays_within_their_norms(encoding, seed):
+    bodies = create_bodies(encoding, (seed, seed))
+
+    exact, pooled = [await compute_sum(bodies, encoding, size) for size in (1, 2)]
+
+    assert np.linalg.norm(pooled) <= np.linalg.norm(exact) * (1 + 1e-7)
