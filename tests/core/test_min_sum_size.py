@@ -4,6 +4,7 @@ import pytest
 from support.evaluations import Site, send_release
 from support.families import upload_update
 from support.scenario import FAMILY, WORKER
+from support.task_changes import set_capacity
 
 from lomara.core import commands
 from lomara.leadership.controller import Controller
@@ -11,7 +12,7 @@ from lomara.leadership.credits import CreditLedger
 from lomara.leadership.gateways import create_round_deadlines
 from lomara.leadership.pools import WorkerPools
 from lomara.protocol import link
-from lomara.protocol.box import Extend, Resolve
+from lomara.protocol.box import EXTENSION_FEATURE, Extend, Resolve
 from lomara.protocol.gateways import MAX_HOLD_SECONDS
 from lomara.protocol.site_api import SiteRules
 
@@ -195,6 +196,7 @@ def test_extension_does_not_lengthen_the_wait_for_an_offline_gateway(cluster_ver
     site = Site(2, "ab")
     site.submit()
     site.state.cluster_version = cluster_version
+    set_capacity(site, "a", features=(EXTENSION_FEATURE,))
     (lease_id,) = site.hold_updates("a")
     lease = site.state.boxes["a"].leases[lease_id]
     lease.deadline = lease.start_time + 20

@@ -5,7 +5,7 @@ import os
 import pytest
 
 from deterministic.cluster import run_seed
-from deterministic.gateway_cluster import GatewayCluster
+from deterministic.gateway_cluster import GatewayCluster, PooledGatewayCluster
 
 pytestmark = pytest.mark.slow
 
@@ -24,6 +24,12 @@ def test_promises_and_min_sum_size_hold_with_faulty_gateways(has_suspension):
             if cluster.policy.min_sum_size == min_sum_size
             for lease in cluster.sent_sums
         )
+
+
+def test_no_sums_overlap_and_tasks_continue_after_faults_that_follow_a_sum():
+    clusters = [run_seed(seed, seed % 2 == 1, PooledGatewayCluster) for seed in range(8)]
+
+    assert sum(cluster.repeated_sum_count for cluster in clusters) > 0
 
 
 def test_seed_with_gateways_replays_the_same_log():

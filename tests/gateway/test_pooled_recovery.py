@@ -41,6 +41,7 @@ def test_task_continues_after_a_crash_an_old_disk_and_an_empty_disk(
         block_last_box(0)
         wait_until(lambda: gateway.get_status().box_count == 3)
         keys = {"min_updates": 3, "target_updates": 3, "max_versions": 3, "max_staleness": 0}
+        keys |= {"train_seconds": 1, "round_seconds": 100}
         submit_task(client, "pooled", {"weight": np.zeros(4, np.float32)}, dataset="data", **keys)
 
         for version, fault in enumerate(("crash", "old disk", "empty disk")):

@@ -17,7 +17,7 @@ from lomara.protocol.link import LeaseOrder, LeaseTerms, SumStored
 from lomara.protocol.patches import VersionPatch
 from lomara.protocol.quantization import Quantization
 from lomara.protocol.tasks import STANDARD_SCALARS, Encoding
-from lomara.protocol.values import Blob, Record
+from lomara.protocol.values import BYTES_PER_MEGABIT, Blob, Record
 
 # The first byte of what is signed. That of a ticket is also its format version.
 _TICKET_DOMAIN = b"\x01"
@@ -65,6 +65,11 @@ class Ticket(Record):
     def upload_bytes(self) -> int:
         """An estimate of the update's size."""
         return self.quantization.expected_bytes if self.quantization else self.model.size
+
+    @property
+    def lease_seconds(self) -> float:
+        """An estimate of its training and its upload, in cluster seconds."""
+        return self.train_seconds + self.upload_bytes / (self.uplink_mbps * BYTES_PER_MEGABIT)
 
     @property
     def sum_key(self) -> SumKey:

@@ -121,7 +121,7 @@ class GatewayFlushRule(FlushRule):
     def get_hold_seconds(self, ticket: Ticket, now: float, waiting_count: int) -> float:
         size, deadlines = ticket.model.size, self._list_deadlines(ticket)
         real_seconds = self._estimate_delivery_seconds(ticket, waiting_count)
-        if any(_is_last_round(deadline, ticket.base_version) for deadline in deadlines):
+        if self.is_last_round(ticket):
             # Such leases tend to end together, so the last sum can be far larger than recent ones.
             real_seconds += self._expected_counts[ticket.sum_key] * size / ADD_BYTES_PER_SECOND
         phase = get_send_phase(self._gateway, ticket.job)
@@ -154,6 +154,19 @@ class GatewayFlushRule(FlushRule):
             deadline.is_cancelled or ticket.base_version < deadline.latest_version
             for deadline in self._list_deadlines(ticket)
         )
+
+    def has_short_rounds(self, ticket: Ticket) -> bool:
+        """Whether further versions are due while the lease runs, and will be leased."""
+        return any(
+            deadline.round_seconds < ticket.lease_seconds and not deadline.is_cancelled
+            for deadline in self._list_deadlines(ticket)
+        )
+
+    def is_last_round(self, ticket: Ticket) -> bool:
+        return any(_is_last_round(x, ticket.base_version) for x in self._list_deadlines(ticket))
+
+    def count_expected_updates(self, key: SumKey) -> int:
+        return self._expected_counts[key]
 
     def is_stranded(self, ticket: Ticket, now: float) -> bool:
         """Whether a round waits for the update, whose partners may be on another worker."""

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import logging
 import time
+from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 
 import msgspec
@@ -15,6 +16,7 @@ from lomara.aggregator.tickets import SumKey, Ticket
 from lomara.gateway.confirmations import SumConfirmations
 from lomara.gateway.context import SUM_MEMORY_SHARE, GatewayContext
 from lomara.gateway.flush import GatewayFlushRule
+from lomara.gateway.partners import PartnerRule
 from lomara.gateway.privacy import (
     Repetition,
     SumGroups,
@@ -140,6 +142,7 @@ class GatewaySumWriter(SumWriter):
         self._min_sum_size = policy.min_sum_size
         self._held = held
         self._ledger = context.sum_ledger
+        self._partners = PartnerRule(self._gateway_rule, policy.min_sum_size, policy.hold_seconds)
         self._confirmations = SumConfirmations()
         self._incomplete_sums: dict[SumKey, list[link.SumIncomplete]] = {}  # As last reported.
         self.members_error: str | None = None  # Of the last attempt to save a sum's members.
@@ -152,6 +155,11 @@ class GatewaySumWriter(SumWriter):
 
     def close(self) -> None:
         self._threads.close()
+
+    def expect_update(self, ticket: Ticket) -> None:
+        super().expect_update(ticket)
+        if self._partners.record_lease_start(ticket):
+            self.review_updates()
 
     def expect_restored_update(self, ticket: Ticket) -> None:
         self._held_lease_ids.add(ticket.lease)
@@ -198,6 +206,7 @@ class GatewaySumWriter(SumWriter):
         except OSError as error:
             logger.warning("cannot save an update, which a restart would lose: %s", error)
         await self._has_deadlines.wait()
+        self._partners.record_update(ticket, self._context.link.get_cluster_time())
         confirms_sum &= self._min_sum_size > 1
         with self._index_by_box(lease_id), self._confirmations.track_update(lease_id, confirms_sum):
             answer = await super().commit_update(ticket, layout, slot, digest, update)
@@ -240,6 +249,8 @@ class GatewaySumWriter(SumWriter):
         """Follow the rounds' deadlines, and give up the updates that can be sent no more."""
         context = self._context
         now, tickets = context.link.get_cluster_time(), {}
+        self._partners.forget_expired(now)
+        unusable_tickets: defaultdict[str, list[Ticket]] = defaultdict(list)  # By job.
         for lease_id, member in list(self._members.items()):
             # A restart can find only some of the members of a sum that may have left.
             is_complete = self._held_lease_ids.issuperset(self.groups.fixed.get(lease_id, ()))
@@ -263,7 +274,13 @@ class GatewaySumWriter(SumWriter):
             rule = self._gateway_rule
             if (rule.is_closed(ticket) or rule.is_stranded(ticket, now)) and rule.is_full(key):
                 for lease_id in self._committer.list_ungrouped_leases(key):
-                    self.withdraw_update(lease_id)
+                    if rule.is_closed(ticket):
+                        unusable_tickets[ticket.job].append(self._members[lease_id].ticket)
+                    else:
+                        self.withdraw_update(lease_id)
+        for group in filter(self._partners.should_drop, unusable_tickets.values()):
+            for ticket in group:
+                self.withdraw_update(ticket.lease)
         if self._min_sum_size > 1:
             self._incomplete_sums = {
                 key: self._report_incomplete_sums(key)
@@ -321,6 +338,8 @@ class GatewaySumWriter(SumWriter):
         if self._min_sum_size == 1:
             return self.groups.partition(updates, max_size)
         others, repetitions = self._separate_repetitions(updates)
+        tickets = [self._members[update.lease].ticket for update in others]
+        others = others[: max(0, len(others) - self._partners.count_retained_updates(tickets))]
         complete_groups = [item.updates for item in repetitions if not item.missing_boxes]
         fixed = [update for update in updates if update.lease in self.groups.fixed]
         return self.groups.partition(others + fixed, max_size) + complete_groups
