@@ -100,6 +100,7 @@ A file describes the commit that it names, and [the docs](../docs/architecture.m
 - [The box agent and the simulated fleet](box-agent.md)
 - [Bundles, a site's controls, and failures on a box](bundles.md)
 - [Gateways](gateways.md)
+- [Enforcing `min_sum_size` at the site](sum-confirmation.md)
 - [How long a gateway holds an update](gateway-hold.md)
 - [Delivering gateways' sums over a slow network](gateway-delivery.md)
 - [Certificates and client profiles](certificates.md)

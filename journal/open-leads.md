@@ -41,7 +41,6 @@ The testers, all models, had no time for these. None was repeated with a control
 - Reproduced, but no promise covers them: a pulled `Model` cannot be pickled, though its `to_numpy()` can. A first enrolment without a quorum exits; its error names the cause, and needlessly advises a proxy.
 - Reproduced with real agents, and unchanged:
   - A paused worker delayed a task that needs all four boxes by 23 to 28 s, in 6 of 6 pauses. A box noticed after up to 17 s, by its heartbeat, then asked that worker for 5 s, and waited 3 s to repeat its update. A shorter heartbeat would make an overloaded worker's boxes reconnect together.
-  - Three boxes with `min_sum_size = 2` and leases of 3 s sent 12 sums and lost 23 updates in 60 s with rounds of 1 s, and none with rounds of 6 s. A box that starts alone has no partner on its base version, so its update is dropped, as documented. Granting a site's boxes together would leave slots idle, and granting an earlier version would change the state machine. Neither was built.
 - Not reproduced: a coordinator that did not vote within 90 s of `cluster replace` and `cluster add`. In 36 replacements on a loaded machine, some during a demotion, it voted within 4.4 s. Once, another process took an added node's default ports before its start. The same race can stop another test's replacement, so the test now reserves them.
 - Documented in `docs/deployment.md`, and not run: a task cannot continue from a backup that lacks its latest model.
 

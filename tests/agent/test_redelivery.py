@@ -6,6 +6,7 @@ from unittest import mock
 
 import pytest
 
+from lomara.agent.lease import Lease
 from lomara.agent.outages import OutageTimer
 from lomara.agent.redelivery import Redelivery
 from lomara.protocol.box import Receipt
@@ -22,3 +23,13 @@ async def test_update_outlasts_several_failures_but_not_endless_ones(
     redelivery = Redelivery(asyncio.Event(), lambda: time.monotonic() + 60, outages, resend_update)
 
     assert await redelivery.wait_for_answer(upload) == expected_answer
+
+
+@pytest.mark.parametrize("has_min_sum_size", [False, True])
+async def test_lease_is_extended_only_if_its_update_may_be_sent_again(has_min_sum_size):
+    upload = mock.Mock(is_discarded=False, wait_for_answer=mock.AsyncMock(return_value=None))
+    context = mock.Mock(has_min_sum_size=has_min_sum_size, connected=asyncio.Event())
+    lease = mock.Mock(_context=context, _upload=(None, None, upload), _deadline=time.monotonic())
+
+    assert await Lease.wait_for_answer(lease) is None
+    assert lease._outages.record_failure.called != has_min_sum_size

@@ -36,7 +36,7 @@ def create_bodies(encoding, seeds=(0, 1)):
     return bodies
 
 
-async def compute_sum(bodies, encoding, min_sum_size):
+async def compute_sum(bodies, encoding, min_sum_size, model=MODEL):
     context = mock.Mock(policy=GatewayPolicy(min_sum_size=min_sum_size), get_memory_share=round)
     context.buffers.allocate = lambda size: memoryview(bytearray(size))
     context.compute_threads.run = asyncio.to_thread
@@ -46,7 +46,7 @@ async def compute_sum(bodies, encoding, min_sum_size):
             ticket = SimpleNamespace(tasks=("task",), encoding=encoding, quantization=None)
             slot = mock.AsyncMock(is_file=False, map_data=mock.Mock(return_value=body))
             slot.load_data.return_value = body
-            layout, digest = parse_layout(MODEL), compute_digest(body)
+            layout, digest = parse_layout(model), compute_digest(body)
             writer._members[update.lease] = SpooledUpdate(ticket, layout, slot, digest, None)
         tensors = view_tensors(await writer._compute_sum(Batch("key", updates)))
     assert tensors["count"] == 3 * sum(WEIGHTS)
@@ -93,3 +93,17 @@ async def test_sum_of_equal_updates_stays_within_their_norms(encoding, seed):
     exact, pooled = [await compute_sum(bodies, encoding, size) for size in (1, 2)]
 
     assert np.linalg.norm(pooled) <= np.linalg.norm(exact) * (1 + 1e-7)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="16.14")
+async def test_sum_does_not_show_the_members_of_a_16_bit_model():
+    """Its trained values differ from the base by a few steps, whatever the encoding is."""
+    model = serialize_tensors({"weight": np.ones(SIZE, ml_dtypes.bfloat16), "count": np.array(0)})
+    step_counts = np.random.default_rng(0).integers(0, 20, (2, SIZE))
+    trained = [(1 + counts / 128).astype(ml_dtypes.bfloat16) for counts in step_counts]
+    bodies = [encode_update(model, {"weight": x, "count": np.array(3)}).data for x in trained]
+
+    total = await compute_sum(bodies, "native", 2, model)
+
+    remainders = (128 * total[:, None] - WEIGHTS[0] * np.arange(20)) % WEIGHTS[1]
+    assert np.mean(remainders.argmin(axis=1) == step_counts[0]) < 0.2

@@ -59,4 +59,4 @@ class PartnerRule:
         )
 
     def _may_wait(self, tickets: Sequence[Ticket]) -> bool:
-        return all(ticket.lease in self._end_times for ticket in tickets)
+        return bool(self._end_times) and all(x.lease in self._end_times for x in tickets)
