@@ -40,13 +40,11 @@ def add_dither(
 
 def _compute_steps(data: Buffer, block: Block, values: Array) -> Array:
     """Return each value's rounding step. It is 0 for a zero, and for an int8 group's largest."""
-    steps: Array
     if block.scale_offset is None:
-        steps = np.ldexp(values != 0, np.frexp(values)[1] - _BFLOAT16_PRECISION, dtype=np.float64)
-        return steps
+        exponents = np.frexp(values)[1] - _BFLOAT16_PRECISION
+        return np.where(values == 0, 0.0, np.ldexp(1.0, exponents))
     group_count = -(-block.length // QUANTIZATION_GROUP_SIZE)
     scales = np.frombuffer(data, np.float32, group_count, block.scale_offset)
     levels = np.frombuffer(data, np.int8, block.length, block.source_offset)
     steps = np.repeat(scales, QUANTIZATION_GROUP_SIZE)[: block.length]
-    steps *= (levels != 0) & (np.abs(levels) != INT8_LIMIT)
-    return steps
+    return np.where((levels == 0) | (np.abs(levels) == INT8_LIMIT), 0.0, steps)
