@@ -27,6 +27,8 @@ change of `config` or the code, and across the upgrade, which had stored only me
 
 ## Decisions
 
+The stored defeats and the quick selection describe 0.5.0. [A record of the owed results](evaluation-record.md) has replaced its marks.
+
 - **Allocation** is by Adams's method, which gives every site one box before any gets two. Offline boxes count in a site's size,
   or every reconnection would move a member.
 - **A defeat is stored.** Comparisons on different boxes can form a cycle. Recomputing the ranking from the retained versions

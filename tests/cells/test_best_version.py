@@ -9,6 +9,8 @@ from support.evaluations import create_scalars, grant_evaluation, list_pending, 
 from support.panels import CAPACITY
 
 from lomara.core import commands
+from lomara.core.evaluations import budget
+from lomara.core.evaluations.means import can_be_leased
 from lomara.core.evaluations.pending import is_evaluation_awaited, list_undecided_numbers
 from lomara.core.leases.lifecycle import find_lease
 from lomara.core.tasks.retention import find_best_version
@@ -102,7 +104,7 @@ class History:
             return
         cell = self.get_cell(name)
         box, numbers = cell.state.boxes.get(name), list_pending(cell).get(name)
-        if box and box.worker and box.capacity.datasets and numbers and not box.leases:
+        if box and numbers and not box.leases and can_be_leased(cell.state.tasks["task"], box):
             number = self.generator.choice(numbers)
             self.grants[name] = cell, grant_evaluation(cell, name, version=number), number
 
@@ -199,7 +201,64 @@ class History:
             self.run_step(400)
 
 
-@pytest.mark.parametrize("seed", range(40))
+class HarshHistory(History):
+    """Faults outlast the timeouts or never end, and any key of the evaluation changes."""
+
+    def inject_fault(self):
+        super().inject_fault()
+        if self.task.status == "running" and self.generator.random() < 0.4:
+            changes = self.generator.choice(
+                [
+                    {"evaluation_box_count": self.generator.randint(1, 8)},
+                    {"evaluation_sites": self.generator.sample("pqr", 2)},
+                    {"best_mode": self.generator.choice(["min", "max"])},
+                    {"config": {"x": self.generator.random()}},
+                ]
+            )
+            self.root.apply(commands.UpdateTask("task", changes, None))
+
+    def check_finality(self):
+        if self.final_best or find_best_version(self.task):
+            super().check_finality()
+
+    def run(self):
+        broken_boxes = set(self.generator.sample(BOX_NAMES, self.generator.randint(0, 3)))
+        for step in range(200):
+            if step < 40:
+                self.inject_fault()
+            if step % 8 == 7:
+                offline_boxes = self.offline_boxes & broken_boxes
+                self.end_faults()
+                self.offline_boxes = offline_boxes
+            self.failing_boxes |= broken_boxes
+            self.run_step(self.generator.choice([1, 5, 200]) if step < 100 else 3000)
+            if self.task.has_ended and not is_evaluation_awaited(self.root.state, self.task):
+                break
+        self.end_faults()
+        self.failing_boxes.clear()
+
+
+@pytest.fixture
+def seed(request, monkeypatch):
+    if request.param % 3 == 0:  # As under overload, every review waits for an AdvanceTime.
+        monkeypatch.setattr(budget, "can_review_at_once", lambda state: False)
+    return request.param
+
+
+@pytest.mark.parametrize("seed", range(20), indirect=True)
+def test_best_version_becomes_final_and_stays_so_after_any_fault(seed):
+    history = HarshHistory(seed)
+    history.run()
+    state, task = history.root.state, history.task
+    assert task.status == "finished" and not is_evaluation_awaited(state, task)
+
+    best = find_best_version(task)
+    for _ in range(5):
+        history.run_step(10)
+    assert find_best_version(task) is best and list_undecided_numbers(state, task) == []
+
+
+@pytest.mark.parametrize("seed", range(40), indirect=True)
 def test_best_version_equals_the_reference(seed):
     history = History(seed)
     history.run()

@@ -303,3 +303,14 @@ def test_task_without_a_finite_metric_stops_early(box_count):
         scenario.run_evaluations()
 
     assert (scenario.task.status, scenario.get_best()) == ("finished", None)
+
+
+def test_member_that_fails_and_then_stays_offline_owes_nothing():
+    scenario = PanelScenario("a0 b0", evaluation_box_count=2, max_versions=1)
+    scenario.failing_boxes = {"b0"}
+    scenario.run_evaluations()
+    scenario.disconnect("b0")
+    scenario.publish_versions(1)
+    scenario.advance(MEMBER_TIMEOUT_SECONDS)
+
+    assert get_outcome(scenario) == (1, [], False)

@@ -3,10 +3,11 @@
 import pytest
 from support.evaluations import list_pending
 from support.panels import PanelScenario
+from support.scenario import FAMILY, WORKER
 
 from lomara.core import commands
 from lomara.core.evaluations import panels
-from lomara.core.evaluations.budget import MAX_DEBT_UNITS, UNITS_PER_REAL_SECOND
+from lomara.core.evaluations.budget import MAX_DEBT_UNITS, MAX_JOB_UNITS, UNITS_PER_REAL_SECOND
 from lomara.core.machine import apply_command
 
 BOX_COUNT = 500
@@ -16,7 +17,7 @@ TASK_NAMES = [f"task{index}" for index in range(200)]
 class CountedScenario(PanelScenario):
     """It counts each check of whether a member lacks a version's result."""
 
-    def __init__(self, monkeypatch):
+    def __init__(self, monkeypatch, task_names=TASK_NAMES, **keys):
         self.check_counts = [0]  # By command.
         list_lacking_members = panels.list_lacking_members
 
@@ -26,13 +27,15 @@ class CountedScenario(PanelScenario):
 
         monkeypatch.setattr(panels, "list_lacking_members", count_checks)
         super().__init__(" ".join(f"a{index}" for index in range(BOX_COUNT)))
-        for name in TASK_NAMES:
-            self.submit(name, evaluation_box_count=BOX_COUNT)
+        for name in task_names:
+            self.submit(name, evaluation_box_count=BOX_COUNT, **keys)
 
     def apply(self, command):
         """Without the invariants, which read every pending evaluation."""
         self.check_counts.append(0)
+        self.context.orders.clear()
         apply_command(self.context, command)
+        return self.context.orders[WORKER]
 
 
 @pytest.fixture
@@ -67,3 +70,19 @@ def test_postponed_review_leases_nothing_of_a_paused_task(scenario):
 
     assert scenario.check_counts[-1] == 0
     assert list_pending(scenario, TASK_NAMES[0]) == {}
+
+
+def test_members_of_a_large_merged_job_are_reviewed_in_turn(monkeypatch):
+    names = TASK_NAMES[:64]
+    scenario = CountedScenario(monkeypatch, names, merge_size=len(names), **FAMILY)
+    scenario.compose(names[0])
+    for _ in range(5):
+        scenario.upload(scenario.grant("a0", names[0]))
+        scenario.publish(names[0])
+    offered_names = set()
+    for _ in range(10):
+        scenario.advance(10)
+        offered_names |= {x.task for x in scenario.get_job(names[0]).pending_evaluations["a1"]}
+
+    assert offered_names == set(names)
+    assert max(scenario.check_counts) <= MAX_JOB_UNITS + 6 * BOX_COUNT

@@ -361,6 +361,7 @@ class Job(Struct):
     # With the `quantized` encoding. refresh_quantization derives the second from the first.
     quantized_rounds: QuantizedRounds | None = None
     quantization: Quantization | None = None
+    review_index: int = 0  # Of the task with which its next review of evaluations starts.
 
     @property
     def missing_site_count(self) -> int:

@@ -8,8 +8,10 @@ from collections.abc import Iterable, Iterator
 from lomara.core.state import ClusterState, Job, Task
 
 UNITS_PER_REAL_SECOND = 100_000
-# No review starts beyond this debt, so a command does at most this work and one job's review.
+# No job's review starts beyond this debt, and none continues with another task beyond the second
+# limit. So a command does at most the work of both, and of one task.
 MAX_DEBT_UNITS = 40_000
+MAX_JOB_UNITS = 40_000
 TASK_UNITS = 200
 # A member is also checked for its availability, and a selection also reads the fleet.
 _EXTRA_VERSION_COUNT = 3
@@ -43,6 +45,20 @@ def can_review_at_once(state: ClusterState) -> bool:
     return _get_debt_units(state) < MAX_DEBT_UNITS / 2
 
 
+def iterate_members(state: ClusterState, job: Job) -> Iterator[tuple[Task, bool]]:
+    """Yield each task, and whether its review must wait. The job's next review starts there.
+
+    Until then, a merged job offers only the evaluations of the members that it has reviewed.
+    """
+    start_index, job.review_index = job.review_index, 0
+    start_units, is_postponed = max(_get_debt_units(state), 0.0), False
+    for offset in range(len(job.tasks)):
+        index = (start_index + offset) % len(job.tasks)
+        if not is_postponed and _get_debt_units(state) - start_units >= MAX_JOB_UNITS:
+            job.review_index, is_postponed = index, True
+        yield state.tasks[job.tasks[index]], is_postponed
+
+
 def iterate_due_jobs(state: ClusterState, jobs: Iterable[Job]) -> Iterator[Job]:
     """Yield the jobs whose review is due, while the bucket lasts. The caller reviews each."""
     if _get_debt_units(state) >= MAX_DEBT_UNITS:
@@ -51,6 +67,7 @@ def iterate_due_jobs(state: ClusterState, jobs: Iterable[Job]) -> Iterator[Job]:
     for job in jobs:
         if (time := job.evaluation_review_time) is not None and time <= state.time:
             unit_count = sum(_count_task_units(state.tasks[name]) for name in job.tasks)
+            unit_count = min(unit_count, MAX_JOB_UNITS)
             delay = state.clock.to_cluster_seconds(_DELAY_SECONDS_PER_UNIT * unit_count)
             due_jobs.append((time + delay, job))
     for _, job in sorted(due_jobs, key=lambda item: item[0]):

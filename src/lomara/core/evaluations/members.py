@@ -36,7 +36,7 @@ def review_members(
     missing_boxes, complete_numbers = {}, []
     for number, evaluation in sorted(task.open_evaluations.items()):
         version, is_requested = get_version(task, number), number in requested_numbers
-        excluded = {x for x in expired if not _has_attempt_left(task, x, version)}
+        excluded = {x for x in expired if not _has_attempt_left(state, task, x, version)}
         excluded.update(evaluation.abandoned_boxes)
         lacking = list_missing_boxes(state, task, version, is_requested)
         lacking = [name for name in lacking if name in panel.members and name not in excluded]
@@ -85,16 +85,17 @@ def _find_expired_members(state: ClusterState, task: Task, accepts_leases: bool)
     }
 
 
-def _has_attempt_left(task: Task, box_name: str, version: Version) -> bool:
-    """An expired member that fails still gets one lease of each latest version.
+def _has_attempt_left(state: ClusterState, task: Task, box_name: str, version: Version) -> bool:
+    """An expired member that is online still gets one lease of each latest version.
 
     A task that only evaluates needs the result to finish, so it never stops trying.
     """
     if task.spec.max_versions == 0:
         return True
-    retry = task.evaluation_retries.get(box_name)
-    is_untried = retry is not None and retry.is_failing and retry.failed_version < version.number
-    return is_untried and version is task.versions[-1]
+    retry, box = task.evaluation_retries.get(box_name), state.boxes.get(box_name)
+    if retry is None or box is None or box.worker is None:
+        return False
+    return version is task.versions[-1] and retry.failed_version < version.number
 
 
 def _list_paused_boxes(context: Context, task: Task) -> list[str]:

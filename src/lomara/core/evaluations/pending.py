@@ -29,8 +29,11 @@ def review_evaluations(context: Context, job: Job, accepts_leases: bool) -> None
     tasks = [state.tasks[name] for name in job.tasks]
     previous, job.pending_evaluations = job.pending_evaluations, {}
     missing_count = 0
-    for task in tasks:
-        if task.spec.evaluation_box_count and has_evaluation_record(state):
+    for task, is_postponed in budget.iterate_members(state, job):
+        if task.spec.evaluation_box_count and is_postponed:
+            _close_unusable_versions(state, task)
+            missing_count += _needs_review(state, task)
+        elif task.spec.evaluation_box_count and has_evaluation_record(state):
             missing_count += _review_task(context, job, task, accepts_leases)
         elif task.spec.evaluation_box_count:
             missing_count += version_4.review_task(context, job, task)
@@ -92,12 +95,22 @@ def postpone_review(state: ClusterState, job: Job, accepts_leases: bool) -> bool
         return False
     request_review(state, tasks[0], 0.0)
     for task in tasks:
-        for number in list(task.open_evaluations):
-            if get_version(task, number).model_id is None or not task.spec.evaluation_box_count:
-                close_evaluation(state, task, number)
+        _close_unusable_versions(state, task)
     if not accepts_leases:
         job.pending_evaluations = {}
     return True
+
+
+def _needs_review(state: ClusterState, task: Task) -> bool:
+    is_new = state.is_root and task.evaluation_record.last_number < 0
+    is_requested = bool(record.list_requested_numbers(state, task))
+    return is_new or is_requested or list(task.open_evaluations) != _list_open_numbers(state, task)
+
+
+def _close_unusable_versions(state: ClusterState, task: Task) -> None:
+    for number in list(task.open_evaluations):
+        if get_version(task, number).model_id is None or not task.spec.evaluation_box_count:
+            close_evaluation(state, task, number)
 
 
 def close_evaluation(state: ClusterState, task: Task, number: int) -> None:
@@ -146,19 +159,21 @@ def _review_task(context: Context, job: Job, task: Task, accepts_leases: bool) -
     return max(held_count + sum(len(names) for _, names in items), bool(requested_numbers))
 
 
-def _open_versions(state: ClusterState, task: Task) -> bool:
-    """Open exactly the versions that accept results. Return whether any other was open.
-
-    The latest accepts those of new members, unless they could contradict a final best version.
-    """
-    spec, numbers = task.spec, list(record.list_requested_numbers(state, task))
+def _list_open_numbers(state: ClusterState, task: Task) -> list[int]:
+    """The latest accepts results of new members, unless they could contradict a final best one."""
+    spec, numbers = task.spec, set(record.list_requested_numbers(state, task))
     if task.status != "finished" or (spec.best_metric is None and spec.max_versions != 0):
-        numbers.append(task.versions[-1].number)
+        numbers.add(task.versions[-1].number)
+    versions = map(task.find_version, sorted(numbers))
+    return [version.number for version in versions if version and version.model_id]
+
+
+def _open_versions(state: ClusterState, task: Task) -> bool:
+    """Open exactly the versions that accept results. Return whether any other was open."""
     previous = task.open_evaluations
     task.open_evaluations = {
         number: previous.get(number) or OpenEvaluation()
-        for number in sorted(numbers)
-        if (version := task.find_version(number)) and version.model_id
+        for number in _list_open_numbers(state, task)
     }
     return bool(previous.keys() - task.open_evaluations.keys())
 

@@ -156,7 +156,7 @@ def restart_evaluations(context: Context, task: Task, previous: TaskSpec) -> Non
         if len({x.get_site_selection(is_evaluation=True) for x in (previous, spec)}) > 1:
             task.evaluation_record.expected_count = 0
         is_concluded = spec.max_versions == 0 and task.status == "finished"
-        if is_mean_incomplete(state, task, latest) and not is_concluded:
+        if spec is not previous and is_mean_incomplete(state, task, latest) and not is_concluded:
             await_version(task, latest)
 
 
@@ -169,7 +169,6 @@ def _store_results(
     is_recorded = state.is_root and has_evaluation_record(state)
     if is_recorded and version.evaluation_count > previous_count:
         reconsider_version(context, task, version)
-        request_review(state, task)
     if any(previous_count < count <= version.evaluation_count for count in full_counts):
         if is_recorded:
             decide_complete_version(context, task, version)

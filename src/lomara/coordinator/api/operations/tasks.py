@@ -278,6 +278,12 @@ def update_task(call: Call) -> Change:
             f"version {plan.from_version - 1} has evaluations that were made with the previous "
             "settings, so it gets no further one"
         )
+    added_scalars = sorted(set(plan.spec.scalars) - set(previous.scalars))
+    if added_scalars and plan.spec.max_versions == 0 and task.versions[-1].evaluation_count:
+        warnings.append(
+            f"version 0 gets no mean of {added_scalars}, because its earlier evaluations lack "
+            "them; fork the task to evaluate it again"
+        )
     if plan.unpublished_update_count:
         warnings.append(
             f"{plan.unpublished_update_count} acknowledged updates are too few for a version, and "
