@@ -12,6 +12,7 @@ from lomara.client.specs import list_settings
 from lomara.protocol import routes
 from lomara.protocol.api import VersionInfo
 from lomara.protocol.errors import LomaraError
+from lomara.protocol.merge_patches import find_earlier_spec
 from lomara.protocol.statistics_api import TaskResult
 
 if TYPE_CHECKING:
@@ -29,7 +30,7 @@ class ComparedTask(Struct):
     version: int
     metric: str  # With its source, as in `evaluation/loss`.
     value: float | None  # None: the version lacks the metric.
-    settings: Settings  # The keys in which the compared tasks differ.
+    settings: Settings  # The keys in which the specs that trained these versions differ.
 
 
 class Comparison(Struct):
@@ -59,18 +60,25 @@ def compare_tasks(
         )
     mode = mode or _infer_mode(results, source, name)
 
-    def create_row(result: TaskResult, settings: Settings) -> tuple[ComparedTask, list[str]]:
+    def create_row(result: TaskResult) -> tuple[ComparedTask, list[str]]:
         own_source = source or ("evaluation" if result.spec.evaluation_box_count else "training")
         info = _select_version(client, result, own_source, version)
         own_warnings: list[str] = []
         value = _read_value(client, result, info, own_source, name, own_warnings)
-        own_metric = f"{own_source}/{name}"
+        spec, unknown_keys = find_earlier_spec(result.spec, result.changes, info.number)
+        if unknown_keys:
+            own_warnings.append(
+                f"{', '.join(unknown_keys)} of {result.name} changed after version {info.number}, "
+                "so the listed settings may be later ones"
+            )
+        own_metric, settings = f"{own_source}/{name}", list_settings(spec)
         row = ComparedTask(result.name, result.status, info.number, own_metric, value, settings)
         return row, own_warnings
 
     with ThreadPoolExecutor(_MAX_CONCURRENT_REQUESTS) as executor:
-        outputs = list(executor.map(create_row, results, _list_differences(results)))
+        outputs = list(executor.map(create_row, results))
     rows = [row for row, _ in outputs]
+    _remove_common_settings(rows)
     warnings = [warning for _, own_warnings in outputs for warning in own_warnings]
     if all(row.value is None for row in rows):
         raise LomaraError("not_found", f"no compared version has metric {metric!r}")
@@ -107,11 +115,11 @@ def _infer_mode(results: Sequence[TaskResult], source: str, name: str) -> Mode:
     return "max" if is_maximal.pop() else "min"
 
 
-def _list_differences(results: Sequence[TaskResult]) -> list[Settings]:
-    tables = [list_settings(result.spec) for result in results]
-    all_keys = dict.fromkeys(key for table in tables for key in table if key != "name")
-    keys = [key for key in all_keys if len({repr(table.get(key)) for table in tables}) > 1]
-    return [{key: table.get(key) for key in keys} for table in tables]
+def _remove_common_settings(rows: Sequence[ComparedTask]) -> None:
+    all_keys = dict.fromkeys(key for row in rows for key in row.settings if key != "name")
+    keys = [key for key in all_keys if len({repr(row.settings.get(key)) for row in rows}) > 1]
+    for row in rows:
+        row.settings = {key: row.settings.get(key) for key in keys}
 
 
 def _select_version(client: "Client", result: TaskResult, source: str, version: str) -> VersionInfo:
@@ -165,9 +173,9 @@ def _list_warnings(
     if len({result.spec.dataset for result in results}) > 1:
         warnings.append("the tasks have different datasets")
     if not metrics[0].startswith("training/"):
-        panels = {
-            tuple(sorted(x.panel_site_counts.items())) for x in results if x.panel_site_counts
-        }
+        numbers = {row.task: row.version for row in rows}
+        counts = (x.site_counts.get(numbers[x.name]) or x.panel_site_counts for x in results)
+        panels = {tuple(sorted(item.items())) for item in counts if item}
         if len(panels) > 1:
             warnings.append("the tasks are evaluated by different sites or numbers of boxes")
     if names := [x.name for x in results if x.undecided_versions and version == "best"]:

@@ -9,6 +9,7 @@ from lomara.client.specs import list_settings
 from lomara.client.tensorboard import list_scalars
 from lomara.protocol.api import TaskDetail, VersionInfo
 from lomara.protocol.errors import LomaraError
+from lomara.protocol.merge_patches import find_earlier_spec
 
 _RUN_STATUSES = {"finished": "FINISHED", "cancelled": "KILLED"}
 _MAX_PARAMETER_LENGTH = 6000  # MLflow's limit.
@@ -68,16 +69,24 @@ def _list_tags(task: TaskDetail) -> dict[str, str]:
         tags["best_version"] = str(task.best_version)
     if task.parent:
         tags |= {"parent_task": task.parent.task, "parent_version": str(task.parent.version)}
+    if task.changes:
+        changes_text = msgspec.json.encode([(x.from_version, x.changes) for x in task.changes])
+        tags["changes"] = changes_text.decode()[:_MAX_PARAMETER_LENGTH]
     return tags
 
 
 def _list_parameters(task: TaskDetail) -> dict[str, str]:
-    """A key of `config` may have characters that MLflow refuses."""
+    """Return the settings that trained the best version, or else the latest, as far as known.
+
+    A key of `config` may have characters that MLflow refuses.
+    """
+    number = task.latest.number if task.best_version is None else task.best_version
+    spec, unknown_keys = find_earlier_spec(task.spec, task.changes, number)
     texts = {
         re.sub(r"[^\w. -]", "_", key): value
         if isinstance(value, str)
         else msgspec.json.encode(value).decode()
-        for key, value in list_settings(task.spec).items()
-        if value not in (None, ())
+        for key, value in list_settings(spec).items()
+        if value not in (None, ()) and key.partition(".")[0] not in unknown_keys
     }
     return {key: text[:_MAX_PARAMETER_LENGTH] for key, text in texts.items()}

@@ -14,7 +14,7 @@ from urllib.parse import urlencode
 import msgspec
 import urllib3
 
-from lomara.client.specs import convert_numpy_value
+from lomara.client.specs import check_finite, convert_numpy_value
 from lomara.client.stalls import ExtendedTimeoutSocket, handle_stalls
 from lomara.protocol import api
 from lomara.protocol.errors import RETRYABLE_CODES, ErrorCode, LomaraError
@@ -85,7 +85,9 @@ class Session:
             fields = msgspec.structs.asdict(request).items()
             path += "?" + urlencode({key: value for key, value in fields if value is not None})
         elif request is not None:
-            body = [msgspec.json.encode(request, enc_hook=convert_numpy_value)]
+            table = msgspec.to_builtins(request, enc_hook=convert_numpy_value)
+            check_finite(table)
+            body = [msgspec.json.encode(table)]
         return self.send(route.method, path, lambda reply: decode_reply(reply, route), body)
 
     def send(

@@ -28,13 +28,13 @@ def load_spec(source: SpecSource) -> TaskSpec:
         raise LomaraError(
             "invalid", f"the spec is a {type(source).__name__}; expected a TaskSpec or a task file"
         )
-    _check_finite(spec.config, "config.")
+    check_finite(spec.config, "config.")
     return spec
 
 
 def convert_changes(changes: Mapping[str, object]) -> Patch:
     patch = _convert_to_builtins(dict(changes))
-    _check_finite(patch)
+    check_finite(patch)
     return patch
 
 
@@ -66,11 +66,11 @@ def list_settings(spec: TaskSpec) -> dict[str, object]:
     return settings
 
 
-def _check_finite(table: Mapping[str, object], prefix: str = "") -> None:
+def check_finite(table: Mapping[str, object], prefix: str = "") -> None:
     """JSON would turn NaN and infinity into null, which stands for a default."""
     for key, value in table.items():
         if isinstance(value, dict):
-            _check_finite(value, f"{prefix}{key}.")
+            check_finite(value, f"{prefix}{key}.")
             continue
         try:
             json.dumps(value, allow_nan=False)

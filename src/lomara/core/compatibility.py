@@ -43,6 +43,11 @@ def has_evaluation_record(state: ClusterState) -> bool:
 # The keys of a task.
 
 
+def tracks_key_effects(state: ClusterState) -> bool:
+    """A change or a fork respects the open round's sites, rounding, optimizer state and quota."""
+    return _has_version_5(state)
+
+
 # Merged jobs and the limits on an update.
 
 

@@ -566,6 +566,7 @@ class Task(Struct):
     is_released: bool = False  # A member of a merge family that other cells may have trained.
     archives: list[VersionArchive] = []
     parent: Parent | None = None
+    is_optimizer_reset: bool = False  # By the request that forked it.
     stop_version: int | None = None  # Its last version, once early stopping has decided that.
     stopping_start_version: int = 0  # Early stopping counts only the versions after this one.
     evaluation_record: EvaluationRecord = field(default_factory=EvaluationRecord)

@@ -336,6 +336,7 @@ class TaskChange(Struct):
     from_version: int  # The first version that the changed spec makes.
     changes: dict[str, Any]  # A JSON merge patch of the spec.
     request_time: float
+    previous: dict[str, Any] | None = None  # Once applied: the patch that reverses it, if known.
 
 
 class Parent(Struct):

@@ -1,34 +1,19 @@
 """Changes to a task's spec, as JSON merge patches (RFC 7396): null restores a key's default."""
 
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Mapping, Sequence
 from typing import Any
 
 import msgspec
 
 from lomara.protocol.api import TaskChange
 from lomara.protocol.errors import LomaraError
+from lomara.protocol.key_effects import Effect, list_keys
 from lomara.protocol.tasks import TaskSpec
 from lomara.protocol.validation import convert_table
 
 Patch = dict[str, Any]
 
-# They decide the task's identity, the format of its stored updates, or what sites agreed to.
-FIXED_KEYS = (
-    "name",
-    "tenant",
-    "dataset",
-    "encoding",
-    "privacy",
-    "merge_family",
-    "merge_size",
-    "head_tensors",
-    "merge_tenants",
-    "variance_tensors",
-    "frozen_tensors",
-    "local_tensors",
-    "state_from",
-    "arrays",
-)
+MAX_APPLIED_CHANGE_COUNT = 100  # That a task records.
 
 
 def apply_patch(
@@ -47,7 +32,7 @@ def apply_patch(
     changed = convert_table(_patch_table(table, patch) | unknown, TaskSpec, source)
     fixed_keys = [
         key
-        for key in FIXED_KEYS
+        for key in list_keys(Effect.FIXED)
         if key not in free_keys and getattr(changed, key) != getattr(spec, key)
     ]
     if changed.optimizer.buffer_tensors != spec.optimizer.buffer_tensors:
@@ -65,6 +50,32 @@ def apply_patch(
 def apply_change(spec: TaskSpec, change: TaskChange) -> TaskSpec:
     """Apply an accepted change. It may repeat a `weight` that SetWeight has replaced since."""
     return apply_patch(spec, change.changes | {"weight": spec.weight})
+
+
+def find_earlier_spec(
+    spec: TaskSpec, changes: Sequence[TaskChange], number: int
+) -> tuple[TaskSpec, list[str]]:
+    """Return the spec that trained version `number`, from the present one and its applied changes.
+
+    Also return the keys that have changed since then, but whose earlier values are not recorded.
+    """
+    unknown_keys: set[str] = set()
+    for change in reversed(changes):
+        if change.from_version <= number:
+            break
+        if change.previous is None:
+            unknown_keys.update(change.changes)
+        else:
+            spec = apply_patch(spec, change.previous)
+    else:
+        if len(changes) == MAX_APPLIED_CHANGE_COUNT:  # Earlier ones may have been dropped.
+            unknown_keys.update(changes[0].changes)
+    return spec, sorted(unknown_keys)
+
+
+def create_reverse_patch(previous: TaskSpec, spec: TaskSpec) -> Patch:
+    """Its arrays are lists, as they are once it has been stored."""
+    return create_patch(*msgspec.json.decode(msgspec.json.encode((spec, previous))))
 
 
 def create_patch(current: Mapping[str, Any], target: Mapping[str, Any]) -> Patch:

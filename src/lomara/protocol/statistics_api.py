@@ -2,7 +2,7 @@
 
 from msgspec import Struct
 
-from lomara.protocol.api import VersionInfo
+from lomara.protocol.api import TaskChange, VersionInfo
 from lomara.protocol.arrays import ArrayShapes
 from lomara.protocol.box import PrivacyRules
 from lomara.protocol.tasks import TaskSpec, TaskStatus
@@ -66,6 +66,9 @@ class TaskResult(Struct, kw_only=True):
     best: VersionInfo | None
     undecided_versions: list[int]
     panel_site_counts: dict[str, int]
+    changes: list[TaskChange] = []
+    # By the numbers of `latest` and `best`: how many boxes of each site have evaluated it.
+    site_counts: dict[int, dict[str, int]] = {}
 
 
 class TaskResultList(Struct):

@@ -4,7 +4,7 @@ from collections.abc import Collection
 
 from lomara.core.blobs import add_blob, get_blob, release_blob
 from lomara.core.context import Context
-from lomara.core.jobs.demand import get_latest_version
+from lomara.core.jobs.demand import get_latest_version, get_version_limit
 from lomara.core.state import ClusterState, Job, Lease, StoredPatch
 from lomara.protocol.link import RoundAggregated
 from lomara.protocol.patches import (
@@ -21,7 +21,8 @@ _MEAN_WEIGHT = 1 / 32
 
 def plan_patch_bits(state: ClusterState, job: Job) -> float | None:
     """Return the size of the sealed round's patch for each parameter, or None to round nothing."""
-    is_final = get_latest_version(state, job) + 1 == job.spec.max_versions
+    number = get_latest_version(state, job) + 1
+    is_final = number == get_version_limit(state, job, "max_versions", number + 1)
     if not has_patches(job.spec.encoding) or is_final:
         return None
     return choose_patch_bits(job.mean_patch_count)

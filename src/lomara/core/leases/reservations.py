@@ -14,6 +14,7 @@ from lomara.core.leases.lifecycle import (
     revoke_lease,
 )
 from lomara.core.state import ClusterState, Lease
+from lomara.core.tasks.sites import enforce_open_sites
 from lomara.core.tasks.usage import record_upload_bytes
 from lomara.core.updates.min_boxes import enforce_min_boxes
 from lomara.core.updates.unacknowledged import is_sum_premature
@@ -32,6 +33,7 @@ def reserve_members(context: Context, worker_name: str, report: ReserveMembers) 
     leases = {lease_id: find_lease(state, lease_id) for lease_id in report.leases}
     for lease in leases.values():
         enforce_min_boxes(context, lease)  # At the commit, its bytes have already left the site.
+        enforce_open_sites(context, lease)
     reservable = {
         lease_id: lease
         for lease_id, lease in leases.items()

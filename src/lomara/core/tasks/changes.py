@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from lomara.core.compatibility import has_evaluation_record
+from lomara.core.compatibility import has_evaluation_record, tracks_key_effects
 from lomara.core.context import Context
 from lomara.core.evaluations.ranking import record_ranking
 from lomara.core.evaluations.results import discard_evaluations, restart_evaluations
@@ -25,6 +25,7 @@ from lomara.core.jobs.demand import (
 )
 from lomara.core.jobs.families import SHARED_KEYS
 from lomara.core.jobs.members import count_member_boxes
+from lomara.core.jobs.patches import plan_patch_bits
 from lomara.core.jobs.quantization import refresh_quantization
 from lomara.core.leases.lifecycle import (
     get_base_version,
@@ -38,22 +39,23 @@ from lomara.core.state import ClusterState, Job, Task
 from lomara.core.tasks.bundles import check_bundle
 from lomara.core.tasks.count_limits import check_active_count
 from lomara.core.tasks.retention import apply_retention
-from lomara.core.tasks.sites import apply_site_selection
+from lomara.core.tasks.sites import apply_site_selection, count_excluded_updates
 from lomara.core.tasks.storage_quotas import check_change_storage
 from lomara.core.updates.empty import readmit_refused_boxes
 from lomara.core.updates.limits import review_limits
 from lomara.protocol.api import TaskChange
 from lomara.protocol.errors import LomaraError
-from lomara.protocol.merge_patches import Patch, apply_change, apply_patch, create_patch
+from lomara.protocol.key_effects import Effect, is_changed
+from lomara.protocol.merge_patches import (
+    MAX_APPLIED_CHANGE_COUNT,
+    Patch,
+    apply_change,
+    apply_patch,
+    create_reverse_patch,
+)
 from lomara.protocol.tasks import TaskSpec
 
 MAX_PENDING_CHANGE_COUNT = 100
-MAX_APPLIED_CHANGE_COUNT = 100
-# What a lease's evaluation and its update depend on, besides its base version.
-_EVALUATION_KEYS = ("config", "trainer", "bundle", "max_sample_count", "tensor_order")
-# A change of one of these continues a task that has stopped early, and restarts its count.
-_STOPPING_KEYS = ("max_versions", "early_stopping_versions", "best_metric", "best_mode")
-_LEASE_KEYS = (*_EVALUATION_KEYS, "max_update_norm", "max_norm_ratio")
 
 
 class ChangePlan(NamedTuple):
@@ -97,6 +99,9 @@ def plan_change(
             state, job, "max_staleness"
         ):
             earlier_count += sum(x.staleness > max_staleness for x in job.open_round.entries)
+        if tracks_key_effects(state):
+            earlier_count += count_excluded_updates(state, job, task.spec, specs[name])
+            _check_rounding(state, job, specs[name])
         unpublished_count = _check_last_version(state, job, specs[name])
         _check_shared_leases(state, job, specs[name])
         _check_other_cells(state, task, specs[name], from_version)
@@ -120,16 +125,15 @@ def count_earlier_evaluations(task: Task, spec: TaskSpec) -> int:
         return count
     is_mixed = task.spec.max_versions == 0 and count < spec.evaluation_box_count
     is_affected = is_mixed or spec.max_versions == 0
-    is_changed = _is_lease_changed(task.spec, spec) or _is_evaluation_changed(task.spec, spec)
-    return count if is_affected and is_changed else 0
+    has_changes = _is_lease_changed(task.spec, spec) or _is_evaluation_changed(task.spec, spec)
+    return count if is_affected and has_changes else 0
 
 
 def ends_evaluation_early(task: Task, plan: ChangePlan) -> bool:
     """Whether the change leaves the latest version with fewer results than evaluation_box_count."""
     latest, spec = task.versions[-1], plan.spec
-    is_changed = _is_evaluation_changed(task.spec, spec)
     return (
-        (is_changed or latest.has_earlier_evaluations)
+        (_is_evaluation_changed(task.spec, spec) or latest.has_earlier_evaluations)
         and plan.from_version == latest.number + 1
         and spec.max_versions != 0
         and 0 < latest.evaluation_count < spec.evaluation_box_count
@@ -182,11 +186,24 @@ def _check_other_cells(
         )
     is_stricter = spec.max_staleness < get_open_limit(state, job, "max_staleness")
     is_affected = is_stricter or (job.sealed_round is None and _is_lease_changed(task.spec, spec))
+    is_affected |= spec.sites != task.spec.sites and tracks_key_effects(state)
     if from_version is not None and is_affected and not (is_idle and count and not count.box_count):
         raise LomaraError(
             "conflict",
             f"{subject} with the current settings; use from_version={number + 1}, or omit it to "
             "keep them",
+        )
+
+
+def _check_rounding(state: ClusterState, job: Job, spec: TaskSpec) -> None:
+    """The last version is exact, so a version that is being rounded cannot become the last."""
+    number = get_latest_version(state, job) + 1
+    if job.sealed_round and spec.max_versions == number and plan_patch_bits(state, job):
+        raise LomaraError(
+            "conflict",
+            f"version {number} of task {spec.name!r} is being aggregated with rounding; use "
+            f"max_versions={number + 1} for an exact last version, or repeat the change once "
+            f"version {number} is published",
         )
 
 
@@ -250,21 +267,17 @@ def insert_change(changes: list[TaskChange], added: TaskChange) -> list[TaskChan
     return sorted([*changes, added], key=lambda change: change.from_version)
 
 
-def _is_lease_changed(
-    previous: TaskSpec, spec: TaskSpec, keys: tuple[str, ...] = _LEASE_KEYS
-) -> bool:
-    is_changed = any(getattr(previous, key) != getattr(spec, key) for key in keys)
-    # Unlike ==, create_patch distinguishes 1, 1.0 and True.
-    return is_changed or bool(create_patch(previous.config, spec.config))
+def _is_lease_changed(previous: TaskSpec, spec: TaskSpec) -> bool:
+    return is_changed(previous, spec, Effect.UPDATE)
 
 
 def is_stopping_changed(previous: TaskSpec, spec: TaskSpec) -> bool:
-    return any(getattr(previous, key) != getattr(spec, key) for key in _STOPPING_KEYS)
+    return is_changed(previous, spec, Effect.STOPPING)
 
 
 def _is_evaluation_changed(previous: TaskSpec, spec: TaskSpec) -> bool:
     selections = {item.get_site_selection(is_evaluation=True) for item in (previous, spec)}
-    return len(selections) > 1 or _is_lease_changed(previous, spec, _EVALUATION_KEYS)
+    return len(selections) > 1 or is_changed(previous, spec, Effect.EVALUATION)
 
 
 def update_task(context: Context, task: Task, patch: Patch, from_version: int | None) -> None:
@@ -310,6 +323,8 @@ def apply_due_changes(context: Context, job: Job) -> None:
             is_counting = task.stop_version is not None or has_evaluation_record(state)
             if is_counting and is_stopping_changed(previous, task.spec):
                 task.stop_version, task.stopping_start_version = None, latest_version
+            if tracks_key_effects(state):
+                change = replace(change, previous=create_reverse_patch(previous, task.spec))
             task.changes = [*task.changes, change][-MAX_APPLIED_CHANGE_COUNT:]
     if all(task.spec is spec for task, spec in zip(tasks, previous_specs, strict=True)):
         return
@@ -342,7 +357,7 @@ def adopt_specs(context: Context, job: Job, previous_specs: list[TaskSpec]) -> N
         job.empty_members = {}  # The new settings may select other samples.
         _revoke_latest_leases(context, job)
     for previous, task in zip(previous_specs, tasks, strict=True):
-        has_other_scalars = set(previous.scalars) != set(task.spec.scalars)
+        has_other_scalars = is_changed(previous, task.spec, Effect.REPORT)
         if _is_evaluation_changed(previous, task.spec) or (
             has_other_scalars and has_evaluation_record(context.state)
         ):

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from lomara.core.blobs import retain_blob
 from lomara.core.commands import ForkTask
+from lomara.core.compatibility import tracks_key_effects
 from lomara.core.context import Context
 from lomara.core.jobs.composition import create_job
 from lomara.core.jobs.demand import refresh_demand
@@ -62,7 +63,7 @@ def fork_task(context: Context, command: ForkTask) -> None:
     state, spec = context.state, command.spec
     parent = get_task(state, command.parent)
     if existing := state.tasks.get(spec.name):
-        _check_repetition(existing, parent, command)
+        _check_repetition(state, existing, parent, command)
         return
     source = get_retained_version(parent, command.version)
     if source.model_id in state.unreadable_blob_ids:
@@ -101,6 +102,7 @@ def fork_task(context: Context, command: ForkTask) -> None:
     task = Task(spec, info, "running", "", state.time, [version], id=command.task_id)
     offset = source.number + (parent.parent.version_offset if parent.parent else 0)
     task.parent = Parent(command.parent, parent.id, source.number, offset, get_origin(parent))
+    task.is_optimizer_reset = command.reset_optimizer and tracks_key_effects(state)
     task.initial_digest, state.tasks[spec.name] = source.digest, task
     job = create_job(state, [spec.name])
     job.optimizer_state_id, job.recent_staleness = state_id, version.recent_staleness
@@ -110,13 +112,15 @@ def fork_task(context: Context, command: ForkTask) -> None:
     refresh_demand(context, job, changed=True)
 
 
-def _check_repetition(existing: Task, parent: Task, command: ForkTask) -> None:
+def _check_repetition(state: ClusterState, existing: Task, parent: Task, command: ForkTask) -> None:
     source = existing.parent and (
         existing.parent.task,
         existing.parent.task_id,
         existing.parent.version,
     )
     is_same = source == (command.parent, parent.id, command.version)
+    if tracks_key_effects(state) and MOMENT_NAMES[command.spec.optimizer.name]:
+        is_same &= existing.is_optimizer_reset == command.reset_optimizer
     if existing.has_ended or not (is_same and is_same_spec(existing.spec, command.spec)):
         raise LomaraError(
             "conflict",
@@ -128,8 +132,10 @@ def _find_optimizer_state(
     state: ClusterState, parent: Task, source: Version, command: ForkTask
 ) -> str | None:
     """Return None if the fork starts at zero, as it does with another optimizer."""
-    name = command.spec.optimizer.name
-    if command.reset_optimizer or command.spec.max_versions == 0 or not MOMENT_NAMES[name]:
+    name, only_evaluates = command.spec.optimizer.name, command.spec.max_versions == 0
+    if command.reset_optimizer or not MOMENT_NAMES[name]:
+        return None
+    if only_evaluates and not tracks_key_effects(state):
         return None
     state_id, job = source.optimizer_state_id, state.jobs[parent.job]
     is_own_latest = source is parent.versions[-1] and len(job.optimizer_members) == 1
@@ -137,13 +143,25 @@ def _find_optimizer_state(
         state_id = job.optimizer_state_id
     if state_id is not None and state_id not in state.unreadable_blob_ids:
         return state_id
-    if state_id is None and (source.number == 0 or name != parent.spec.optimizer.name):
+    has_no_state = source.number == 0 or name != parent.spec.optimizer.name
+    if only_evaluates or (state_id is None and has_no_state):  # See lacks_optimizer_state.
         return None
     raise LomaraError(
         "conflict",
         f"version {source.number} of task {command.parent!r} has no readable {name} state of its "
         "own: it was merged, recovered or made by an earlier release. Pass --reset-optimizer to "
         "start that state at zero",
+    )
+
+
+def lacks_optimizer_state(task: Task) -> bool:
+    """Whether the task is a fork that has only evaluated, and would silently start at zero."""
+    return bool(
+        task.parent
+        and task.parent.version_offset
+        and task.spec.max_versions == 0
+        and MOMENT_NAMES[task.spec.optimizer.name]
+        and not (task.is_optimizer_reset or task.versions[-1].optimizer_state_id)
     )
 
 

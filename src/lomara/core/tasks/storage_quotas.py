@@ -7,16 +7,19 @@ and never stops a round or deletes a version.
 from collections import Counter
 from collections.abc import Iterable, Mapping
 
+from lomara.core.compatibility import tracks_key_effects
+from lomara.core.evaluations.ranking import MAX_RANKING_COUNT, get_ranking
 from lomara.core.state import ClusterState, Task
 from lomara.core.tasks.frozen import get_frozen_key
 from lomara.protocol.api import TaskChange
 from lomara.protocol.errors import LomaraError
+from lomara.protocol.key_effects import Effect, list_keys
 from lomara.protocol.merge_patches import apply_change
 from lomara.protocol.tasks import MOMENT_NAMES, ModelInfo, TaskSpec
 
 
-def _count_models(spec: TaskSpec, pinned_count: int) -> int:
-    count = spec.retain_versions + pinned_count + (spec.best_metric is not None)
+def _count_models(spec: TaskSpec, pinned_count: int, ranking_count: int = 1) -> int:
+    count = spec.retain_versions + pinned_count + ranking_count * (spec.best_metric is not None)
     return count if spec.max_versions is None else min(count, spec.max_versions + 1)
 
 
@@ -32,14 +35,23 @@ def _list_specs(task: Task, added_changes: Iterable[TaskChange] = ()) -> list[Ta
 
 
 def compute_task_bytes(
-    task: Task, is_active: bool, added_specs: Iterable[TaskSpec] = (), added_pin_count: int = 0
+    state: ClusterState,
+    task: Task,
+    is_active: bool,
+    added_specs: Iterable[TaskSpec] = (),
+    added_pin_count: int = 0,
 ) -> int:
     """An ended task counts with the models that it has."""
     versions, specs = task.kept_versions + task.versions, [*_list_specs(task), *added_specs]
     model_count = sum(version.model_id is not None for version in versions)
     if is_active:
         pinned_count = sum(version.is_pinned for version in versions) + added_pin_count
-        model_count = max(model_count, *(_count_models(spec, pinned_count) for spec in specs))
+        ranking_count = 1
+        if tracks_key_effects(state):  # The best version of each stays.
+            rankings = {*task.rankings, *filter(None, map(get_ranking, specs))}
+            ranking_count = min(len(rankings), MAX_RANKING_COUNT)
+        counts = (_count_models(spec, pinned_count, ranking_count) for spec in specs)
+        model_count = max(model_count, *counts)
     optimizer_bytes = max(_count_optimizer_bytes(spec, task.info) for spec in specs)
     return model_count * (task.stored_size + optimizer_bytes)  # Each version keeps its state.
 
@@ -50,7 +62,7 @@ def compute_reserved_bytes(state: ClusterState, tenant: str | None = None) -> Co
     for task in state.tasks.values():
         if tenant not in (None, name := task.spec.tenant):
             continue
-        totals[name] += compute_task_bytes(task, not task.has_ended)
+        totals[name] += compute_task_bytes(state, task, not task.has_ended)
         if (frozen := task.info.frozen) and (name, frozen.sha256) not in frozen_keys:
             frozen_keys.add((name, frozen.sha256))
             totals[name] += frozen.size
@@ -95,8 +107,8 @@ def check_task_storage(
 ) -> None:
     """Call before a pin or a resumption, with what the task will be after it."""
     if task.spec.tenant in state.storage_quotas:
-        new_bytes = compute_task_bytes(task, is_active, (), added_pin_count)
-        added_bytes = new_bytes - compute_task_bytes(task, not task.has_ended)
+        new_bytes = compute_task_bytes(state, task, is_active, (), added_pin_count)
+        added_bytes = new_bytes - compute_task_bytes(state, task, not task.has_ended)
         check_storage_growth(state, task.spec.tenant, added_bytes)
 
 
@@ -107,10 +119,12 @@ def check_change_storage(state: ClusterState, changes: Mapping[str, TaskChange])
         task = state.tasks[name]
         if task.spec.tenant in state.storage_quotas:
             specs = _list_specs(task, [change])
-            is_extended = task.status == "finished" and "max_versions" in change.changes
-            new_bytes = compute_task_bytes(task, is_extended or not task.has_ended, specs)
+            is_continued = task.stop_version is not None and tracks_key_effects(state)
+            keys = list_keys(Effect.STOPPING) if is_continued else ("max_versions",)
+            is_extended = task.status == "finished" and not change.changes.keys().isdisjoint(keys)
+            new_bytes = compute_task_bytes(state, task, is_extended or not task.has_ended, specs)
             added_bytes[task.spec.tenant] += new_bytes - compute_task_bytes(
-                task, not task.has_ended
+                state, task, not task.has_ended
             )
     for tenant, byte_count in added_bytes.items():
         check_storage_growth(state, tenant, byte_count)

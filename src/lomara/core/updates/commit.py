@@ -20,6 +20,7 @@ from lomara.core.rounds.staleness import compute_discount
 from lomara.core.state import ClusterState, Job, Lease, ManifestEntry, Round, Sum
 from lomara.core.tasks.error_counts import record_error
 from lomara.core.tasks.records import get_lease_record, record_update
+from lomara.core.tasks.sites import enforce_open_sites
 from lomara.core.updates.empty import refuse_empty_updates
 from lomara.core.updates.limits import record_accepted_norms, record_excess, record_failed_lease
 from lomara.core.updates.metrics import (
@@ -65,6 +66,7 @@ def commit_sum(context: Context, report: SumStored) -> SumVerdict:
             verdict.rejected.append(Rejection(lease.id, "conflict", message))
             continue
         enforce_min_boxes(context, lease)
+        enforce_open_sites(context, lease)
         if lease is not None and lease.decision == "open":
             if _has_samples(lease, update):
                 open_leases[lease.id] = lease

@@ -100,6 +100,11 @@ def _describe_result(state: ClusterState, task: Task) -> api.TaskResult:
         best=describe_version(task, best) if best else None,
         undecided_versions=list_undecided_numbers(state, task),
         panel_site_counts=count_panel_boxes(state, task),
+        changes=list(task.changes),
+        site_counts={
+            version.number: Counter(x.site for x in version.results.values() if x.site)
+            for version in filter(None, (task.versions[-1], best))
+        },
     )
 
 

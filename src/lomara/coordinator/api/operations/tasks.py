@@ -38,7 +38,7 @@ from lomara.core.tasks.changes import (
     is_stopping_changed,
     plan_change,
 )
-from lomara.core.tasks.forks import count_spent_versions
+from lomara.core.tasks.forks import count_spent_versions, lacks_optimizer_state
 from lomara.core.tasks.retention import find_best_version
 from lomara.core.tasks.spec_limits import (
     check_change_limits,
@@ -289,6 +289,8 @@ def update_task(call: Call) -> Change:
             f"{plan.unpublished_update_count} acknowledged updates are too few for a version, and "
             "stay pending until the task is extended or deleted"
         )
+    if plan.spec.max_versions != 0 and lacks_optimizer_state(task):
+        warnings.append("the forked version has no optimizer state, so that starts at zero")
     if task.stop_version is not None and not is_stopping_changed(previous, plan.spec):
         warnings.append(
             "the task has stopped early; to continue it, change early_stopping_versions"
