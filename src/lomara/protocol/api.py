@@ -332,7 +332,7 @@ class ErrorSource(Struct):
     time: float
 
 
-class TaskChange(Struct):
+class TaskChange(Struct, omit_defaults=True):
     from_version: int  # The first version that the changed spec makes.
     changes: dict[str, Any]  # A JSON merge patch of the spec.
     request_time: float
