@@ -100,6 +100,7 @@ class TransferService:
                 await context.load.wait_for_admission(
                     "upload" if isinstance(request, Upload) else "download"
                 )
+            self._check_access(peer, ticket, request)  # abort_revoked_transfers did not see it.
         self._check_serving(ticket, request)
         self._box_requests[connection] = (peer, ticket, request)
         try:
