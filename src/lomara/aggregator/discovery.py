@@ -14,6 +14,7 @@ import aiohttp
 
 from lomara.aggregator.clock import ResponsiveClock
 from lomara.config import COORDINATOR_PORT, NodeConfig
+from lomara.protocol.cells import CELL_HEADER
 from lomara.protocol.clock import ClusterClock
 from lomara.protocol.link import FAILOVER_HEADER, NO_LEADER_HEADER
 from lomara.protocol.link_version import LINK_VERSION_HEADER
@@ -42,6 +43,7 @@ class LinkSettings(NamedTuple):
     list_coordinators: Callable[[], Sequence[str]]  # host:port
     proxy: str | None = None
     timing: TimingConfig = DEFAULT_TIMING
+    cell: int | None = None  # Of the coordinators. None: they know that of a gateway's site.
 
 
 def create_link_settings(config: NodeConfig) -> LinkSettings:
@@ -55,6 +57,7 @@ def create_link_settings(config: NodeConfig) -> LinkSettings:
         context,
         list_coordinators,
         timing=config.timing,
+        cell=config.cell,
     )
 
 
@@ -116,7 +119,10 @@ class LinkDialer(ABC):
     async def run(self) -> None:
         timeout = aiohttp.ClientTimeout()
         connector = aiohttp.TCPConnector(ssl=self._settings.ssl_context, limit=0)
-        async with aiohttp.ClientSession(connector=connector, timeout=timeout) as http:
+        headers = {} if self._settings.cell is None else {CELL_HEADER: str(self._settings.cell)}
+        async with aiohttp.ClientSession(
+            connector=connector, timeout=timeout, headers=headers
+        ) as http:
             try:
                 while True:
                     self._start_probes(http)

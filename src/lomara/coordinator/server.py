@@ -15,6 +15,7 @@ from lomara.consensus.endpoints import create_etcd_client
 from lomara.consensus.log import ReplicatedLog
 from lomara.consensus.renewal import renew_while_busy
 from lomara.coordinator.api.routes import add_routes
+from lomara.coordinator.cells.addressing import create_cell_check
 from lomara.coordinator.cells.leaders import resign_when_cut_from_root
 from lomara.coordinator.cells.link import CELL_LINK_PATH, handle_cell_link, link_to_root
 from lomara.coordinator.links.handler import handle_link
@@ -49,7 +50,7 @@ async def serve_coordinator(node_directory: Path, cell: int = ROOT_CELL) -> None
     config = load_node_config(node_directory, cell)
     log = ReplicatedLog(config)
     driver = Driver(config, log, on_state_discarded=reclaim_memory)
-    app = web.Application()
+    app = web.Application(middlewares=[create_cell_check(config.cell)])
     app.router.add_get(LINK_PATH, partial(handle_link, driver, config))
     tasks = BackgroundTasks()
     tasks.start(follow_copy_count(driver, config))

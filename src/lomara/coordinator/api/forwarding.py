@@ -47,6 +47,7 @@ from lomara.coordinator.replication.driver import Driver
 from lomara.core.commands import RecordAudit
 from lomara.core.state import AuditEntry
 from lomara.protocol import api
+from lomara.protocol.cells import CELL_HEADER
 from lomara.protocol.clock import get_cluster_clock
 from lomara.protocol.errors import RETRYABLE_CODES, LomaraError
 from lomara.protocol.routes import CREATE_SNAPSHOT
@@ -226,7 +227,8 @@ class LeaderForwarder:
         url = f"https://{address}{path}"
         seconds = self._node.timing.forwarding_attempt_seconds
         timeout = aiohttp.ClientTimeout(connect=seconds, sock_read=read_timeout or seconds)
-        async with self._session.post(url, data=body, timeout=timeout) as response:
+        headers = {CELL_HEADER: str(node.cell)}
+        async with self._session.post(url, data=body, timeout=timeout, headers=headers) as response:
             content = await response.read()
         if response.ok:
             return content
