@@ -6,6 +6,7 @@ The testers, all models, had no time for these. None was repeated with a control
 
 - With 300,000 boxes, pausing 200 tasks at once delayed their versions by 48 s, and the quorum was [lost twice without a fault](full-size.md#the-second-attempt).
   `lomara bench drive` then seems to have taken the status without a leader for an idle fleet, and ended its drain early.
+- After a zone's loss at full size, two rounds waited 60 s behind additions that waited for a peer, and each new leader repeated three finished aggregations ([the table](where-the-time-goes.md#what-the-tables-say)).
 - A real `national` run of 1,500 boxes on 8 cells missed the share for 34 of 200 tasks, on an overloaded machine.
 - A real elastic synchronous workload had a share of 0.85, against 0.89 in simulation.
 - One `backup prune` of an S3 store took 55 s under load.
