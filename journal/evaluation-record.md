@@ -38,7 +38,15 @@ One review of a task with 10 awaited versions and no result, as CPU time on a lo
 | 1,000 | 28 ms | 14 ms | 13,200 |
 | 12,000 | 398 ms | 261 ms | 156,200 |
 
-A unit is thus 1 to 2 µs, and the bucket gains 100,000 a second. A command does at most 80,000 and one task's review.
+A unit was thus 1 to 2 µs. With few versions the members' own checks dominate, and the reviews of 9.1's script took 26% of the leader, so each member now costs
+three units more. The bucket gains 100,000 a second. A command does at most 80,000 and one task's review.
+
+9.1's script, on four cores of a loaded machine. An unrelated task should get 202 receipts:
+
+| | Its receipts | Its longest gap | Leader's CPU | Follower's CPU |
+| --- | --- | --- | --- | --- |
+| The bucket alone, two runs | 31, 0 | 63 s, 81 s | 86 to 95% | 29 to 38% |
+| With the scheduler's bounds and the higher charge, one run | 200 | 5 s | 31 to 61% | 16 to 23% |
 
 `tests/cells/test_best_version.py` compares random histories with the version that has the least weighted loss. The rules of 0.5.0 fail 8 of its
 first 40 seeds, and these passed 340. At cluster version 4, release 0.5.0 replayed the 50,369 commands of those 40 histories to equal states.
@@ -47,6 +55,8 @@ first 40 seeds, and these passed 340. At cluster version 4, release 0.5.0 replay
 
 - One timeout of 300 s deleted the best model for the results of one member of three, which an existing test forbids. Hence the 24 hours.
 - A member that failed and then went offline was owed its last attempt for ever.
+- I expected the bucket to fix 9.1. It ended the elections, but each review still made 1,000 boxes urgent for the scheduler, ahead of every other box, and each
+  decision built 200 offers. A decision now builds the most valuable few, and a box with a longer backlog is not urgent.
 - Bounding the jobs of a step left a merged job of 64 tasks as one review. Its members now take turns.
 
 ## What remains

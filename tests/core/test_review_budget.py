@@ -50,9 +50,9 @@ def test_each_command_and_each_second_has_bounded_work_and_every_task_is_reviewe
     assert max(scenario.check_counts) <= MAX_DEBT_UNITS + BOX_COUNT
 
     scenario.check_counts = []
-    for _ in range(80):
+    for _ in range(150):
         scenario.advance(0.1)
-    assert sum(scenario.check_counts) <= 8 * UNITS_PER_REAL_SECOND + MAX_DEBT_UNITS
+    assert sum(scenario.check_counts) <= 15 * UNITS_PER_REAL_SECOND + MAX_DEBT_UNITS
     assert all(len(scenario.get_job(name).pending_evaluations) == BOX_COUNT for name in TASK_NAMES)
 
 
@@ -80,7 +80,7 @@ def test_members_of_a_large_merged_job_are_reviewed_in_turn(monkeypatch):
         scenario.upload(scenario.grant("a0", names[0]))
         scenario.publish(names[0])
     offered_names = set()
-    for _ in range(10):
+    for _ in range(12):
         scenario.advance(10)
         offered_names |= {x.task for x in scenario.get_job(names[0]).pending_evaluations["a1"]}
 

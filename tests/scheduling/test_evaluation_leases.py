@@ -6,6 +6,7 @@ from support.scenario import FAMILY
 from support.scheduled_scenario import ScheduledScenario
 
 from lomara.core.commands import UpdateTask
+from lomara.scheduling.evaluations import MAX_SPARE_OFFER_COUNT, create_evaluation_offers
 from lomara.simulation.virtual.simulator import Simulator
 from lomara.simulation.workload import Scale, create_task_spec, load_workload
 from lomara.verification.report import create_report
@@ -186,3 +187,31 @@ def test_panels_of_a_full_fleet_evaluate_within_their_shares(monkeypatch):
     counts = [x.evaluation_count for task in tasks for x in task.versions if x.publish_time < 900]
     assert sum(counts) >= 0.98 * 10 * len(counts)
     assert report.worst_share >= 0.9 and not report.is_broken
+
+
+def test_backlog_of_many_tasks_bounds_the_decisions_and_their_offers(monkeypatch):
+    offer_counts = []
+
+    def count_offers(*arguments):
+        offers = create_evaluation_offers(*arguments)
+        offer_counts.append(len(offers))
+        return offers
+
+    monkeypatch.setattr("lomara.scheduling.dispatch.create_evaluation_offers", count_offers)
+    scenario = ScheduledScenario([4.0] * 3)
+    scenario.start_leader()
+    for index in range(60):
+        scenario.submit(f"task{index}", evaluation_box_count=3, max_versions=0)
+        scenario.run_second()
+    assert max(offer_counts) == 2 + MAX_SPARE_OFFER_COUNT
+
+    offer_counts.clear()
+    scheduler = scenario.controller.scheduler_guard.scheduler
+    for job in scenario.state.jobs.values():
+        scheduler.on_evaluations_added(job, job.pending_evaluations)
+        scenario.controller.plan()
+    assert len(offer_counts) <= 3
+
+    scenario.evaluation_seconds = 1
+    scenario.run_for(100)
+    assert {task.status for task in scenario.state.tasks.values()} == {"finished"}

@@ -17,14 +17,21 @@ from lomara.scheduling.work import Work, create_offer, estimate_shared_seconds
 _MAX_PRIORITY = math.exp(WINDOW_SECONDS / policy.LAG_SCALE_SECONDS)
 # An evaluation uploads no tensors, but a slice of 0 would mean a suspension.
 _UPLINK_FRACTION = 0.001
+# A decision considers this many evaluations besides one for each slot: those of the greatest value.
+MAX_SPARE_OFFER_COUNT = 8
 
 
 def create_evaluation_offers(
     state: ClusterState, box: BoxState, jobs: Mapping[str, JobState], now: float
 ) -> list[Work]:
     """Return at most one offer for each job, by rising value. It replaces the job's training."""
-    offers, box_name = [], box.box.name
-    for job_name in list(box.evaluation_jobs):
+    offers, box_name = list[Work](), box.box.name
+    names, max_count = list(box.evaluation_jobs), box.capacity.slot_count + MAX_SPARE_OFFER_COUNT
+    if len(names) > max_count:
+        names.sort(key=lambda name: -_compute_value(box, jobs[name], now) if name in jobs else 0.0)
+    for job_name in names:
+        if len(offers) == max_count:
+            break
         job = jobs.get(job_name)
         if job is None or box_name not in job.job.pending_evaluations:
             del box.evaluation_jobs[job_name]

@@ -14,7 +14,7 @@ from lomara.protocol.values import SLOW_IMPORT_ERROR, parse_lease_id
 from lomara.scheduling import estimates, policy
 from lomara.scheduling.dispatch import Dispatcher
 from lomara.scheduling.elastic import WorkPlanner
-from lomara.scheduling.evaluations import record_run_time
+from lomara.scheduling.evaluations import MAX_SPARE_OFFER_COUNT, record_run_time
 from lomara.scheduling.fleet import BoxState, Fleet, HeldLease
 from lomara.scheduling.jobs import JobState
 from lomara.scheduling.lag import update_lag, update_limits
@@ -107,14 +107,19 @@ class SchedulingObserver(StateObserver):
         self._queue.urgent.pop(state, None)
 
     def on_evaluations_added(self, job: Job, box_names: Iterable[str]) -> None:
+        """A box with a backlog is not urgent, or every job would have the fleet decided again."""
         for box in filter(None, map(self.fleet.boxes.get, box_names)):
             box.evaluation_jobs[job.name] = None
-            self._queue.urgent[box] = None
+            if len(box.evaluation_jobs) <= box.capacity.slot_count + MAX_SPARE_OFFER_COUNT:
+                self._queue.urgent[box] = None
+            elif box.box.free_slot_count:
+                self._queue.changed[box] = None
 
     def _offer_lease_to_evaluators(self, job: Job) -> None:
         """At a limit on its leases, the job's training would otherwise take each one that ends."""
         names = (name for name in job.pending_evaluations if name not in job.leases)
-        self.on_evaluations_added(job, islice(names, _MAX_URGENT_BOX_COUNT))
+        for box in filter(None, map(self.fleet.boxes.get, islice(names, _MAX_URGENT_BOX_COUNT))):
+            box.evaluation_jobs[job.name] = self._queue.urgent[box] = None
 
     def on_lease_queued(self, lease: Lease) -> None:
         box = self.fleet.boxes[lease.box]

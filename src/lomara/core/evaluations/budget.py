@@ -14,7 +14,7 @@ MAX_DEBT_UNITS = 40_000
 MAX_JOB_UNITS = 40_000
 TASK_UNITS = 200
 # A member is also checked for its availability, and a selection also reads the fleet.
-_EXTRA_VERSION_COUNT = 3
+_EXTRA_VERSION_COUNT = 6
 _BOXES_PER_UNIT = 4
 # Of two due jobs, the smaller is reviewed first unless the other has waited this much longer.
 _DELAY_SECONDS_PER_UNIT = 0.002
