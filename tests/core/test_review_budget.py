@@ -80,7 +80,7 @@ def test_members_of_a_large_merged_job_are_reviewed_in_turn(monkeypatch):
         scenario.upload(scenario.grant("a0", names[0]))
         scenario.publish(names[0])
     offered_names = set()
-    for _ in range(12):
+    for _ in range(20):
         scenario.advance(10)
         offered_names |= {x.task for x in scenario.get_job(names[0]).pending_evaluations["a1"]}
 

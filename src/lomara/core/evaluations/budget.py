@@ -20,10 +20,12 @@ _BOXES_PER_UNIT = 4
 _DELAY_SECONDS_PER_UNIT = 0.002
 
 
-def _count_task_units(task: Task) -> int:
+def _count_task_units(state: ClusterState, task: Task) -> int:
     if not task.spec.evaluation_box_count:
         return 0
     member_count = len(task.panel.members) + sum(len(x.members) for x in task.panel.parts.values())
+    if task.panel.supply is None:  # Its next review selects the members.
+        member_count = max(member_count, min(task.spec.evaluation_box_count, len(state.boxes)))
     return TASK_UNITS + member_count * (len(task.open_evaluations) + _EXTRA_VERSION_COUNT)
 
 
@@ -32,7 +34,7 @@ def _get_debt_units(state: ClusterState) -> float:
 
 
 def charge_review(state: ClusterState, task: Task, has_selected_members: bool) -> None:
-    unit_count = _count_task_units(task)
+    unit_count = _count_task_units(state, task)
     if has_selected_members:
         unit_count += len(state.boxes) // _BOXES_PER_UNIT
         unit_count += _EXTRA_VERSION_COUNT * len(task.panel.members)
@@ -66,7 +68,7 @@ def iterate_due_jobs(state: ClusterState, jobs: Iterable[Job]) -> Iterator[Job]:
     due_jobs = []
     for job in jobs:
         if (time := job.evaluation_review_time) is not None and time <= state.time:
-            unit_count = sum(_count_task_units(state.tasks[name]) for name in job.tasks)
+            unit_count = sum(_count_task_units(state, state.tasks[name]) for name in job.tasks)
             unit_count = min(unit_count, MAX_JOB_UNITS)
             delay = state.clock.to_cluster_seconds(_DELAY_SECONDS_PER_UNIT * unit_count)
             due_jobs.append((time + delay, job))
