@@ -5,6 +5,11 @@ from unittest import mock
 
 import pytest
 
+from lomara.coordinator.api.name_validation import (
+    check_tenant_exists,
+    check_user_exists,
+    describe_user,
+)
 from lomara.coordinator.api.operations.rotation import list_outdated_certificates
 from lomara.core.cluster.access_record import apply_access_rules, copy_access_rules
 from lomara.core.cluster.users import MAX_AUDIT_ENTRY_COUNT
@@ -14,6 +19,8 @@ from lomara.deployment import rotation
 from lomara.deployment.local import LocalCluster
 from lomara.leadership.controller import Controller
 from lomara.protocol import api
+from lomara.protocol.errors import LomaraError
+from lomara.security.identity import Identity
 
 WALL_TIME = "2027-01-01T00:00:00+00:00"
 
@@ -86,3 +93,17 @@ def test_unrecorded_users_matter_only_if_the_old_authority_is_older(
     admin.list_outdated_certificates.return_value = api.OutdatedCertificates({}, [], [], [], start)
     outdated = rotation.fetch_outdated_certificates(cluster.directory)
     assert len(rotation.describe_outdated_certificates(outdated)) == expected_count
+
+
+def test_names_are_checked_after_their_audit_entries_are_dropped():
+    controller = Controller(ClusterState(copy_count=2))
+    detail = f"{describe_user(Identity('member', 'alice', 'lab'))}serial=beef"
+    controller.apply(
+        RecordAudit(AuditEntry(WALL_TIME, "operator:o", "create_user", "alice", detail))
+    )
+    fill_audit_log(controller)
+
+    check_user_exists(controller.state, "alice")
+    check_tenant_exists(controller.state, "lab")
+    with pytest.raises(LomaraError, match="the closest is 'alice'"):
+        check_user_exists(controller.state, "alicee")

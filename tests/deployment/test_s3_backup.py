@@ -2,6 +2,7 @@
 
 import json
 import threading
+from datetime import datetime, timedelta
 from unittest import mock
 
 import pytest
@@ -15,6 +16,7 @@ from lomara.core.cells.state import Peer
 from lomara.core.state import ClusterState, StoredBlob
 from lomara.deployment.backup import create_backup
 from lomara.deployment.local import LocalCluster
+from lomara.deployment.s3 import repository as repository_module
 from lomara.leadership.formats import encode_snapshot
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.tensors import compute_digest
@@ -227,3 +229,17 @@ def test_wrong_location_or_credentials_are_named(server, monkeypatch, url, varia
         monkeypatch.setenv(name, value)
     with pytest.raises(LomaraError, match=message):
         Repository(url, server.endpoint_url).prune(1)
+
+
+def test_backup_follows_one_whose_clock_was_ahead(repository):
+    class LaterDatetime(datetime):
+        @classmethod
+        def now(cls, tz=None):
+            return datetime.now(tz) + timedelta(minutes=10)
+
+    with mock.patch.object(repository_module, "datetime", LaterDatetime):
+        save_backup(repository, b"earlier")
+
+    name = save_backup(repository, b"later")
+
+    assert repository.select_manifest(None).name == name

@@ -711,6 +711,7 @@ class ClusterState(Struct):
     cluster_version: int = MAX_CLUSTER_VERSION  # See protocol/versions.py. It never falls.
     storage_quotas: dict[str, int] = {}  # In the root: bytes by tenant.
     user_serials: dict[str, str] = {}  # Of each user's latest certificate: see cluster/users.py.
+    member_tenants: set[str] = set()  # Those that have had a member. Never iterated.
     user_record_start: str = ""  # ISO 8601. If set, user_serials may lack earlier certificates.
 
     @property

@@ -4,32 +4,29 @@ import difflib
 from collections.abc import Collection
 
 from lomara.core.cluster.access_record import list_user_names
-from lomara.core.cluster.users import find_audit_start
+from lomara.core.cluster.users import extract_member_tenants, find_audit_start
+from lomara.core.compatibility import has_user_record
 from lomara.core.state import ClusterState
 from lomara.protocol.errors import LomaraError
 from lomara.security.identity import FLEET, OPERATOR, Identity
 
 
 def describe_user(identity: Identity) -> str:
-    """Return the start of the audit detail of create_user, the only record of a user."""
+    """Return the start of the audit detail of create_user, from which a tenant is recorded."""
     return f"role={identity.role} scope={identity.scope} "
 
 
 def check_tenant_exists(state: ClusterState, tenant: str) -> None:
-    member_prefix = describe_user(Identity("member", "")).rstrip()
     tenants = {task.spec.tenant for task in state.tasks.values()} | state.tenant_weights.keys()
-    tenants.update(
-        entry.detail.removeprefix(member_prefix).partition(" ")[0]
-        for entry in state.audit_log
-        if entry.detail.startswith(member_prefix)
-    )
+    tenants |= state.member_tenants | extract_member_tenants(state.audit_log)
     _check_name(tenant, tenants, f"tenant {tenant!r} has no task and no member; nothing was set")
 
 
 def check_user_exists(state: ClusterState, user: str) -> None:
-    if find_audit_start(state):
+    if state.user_record_start if has_user_record(state) else find_audit_start(state):
         return  # The entry that created the user may have been dropped.
     users = {OPERATOR.name, FLEET.name, *state.revoked["user"], *list_user_names(state)}
+    users.update(token.user.name for token in state.enrolment_tokens.values() if token.user)
     cause = ", but a forced recovery may have lost it" if state.recovered_positions else ""
     problem = f"the cluster has no record of user {user!r}{cause}; nothing was revoked"
     _check_name(user, users, problem)

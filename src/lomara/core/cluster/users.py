@@ -1,4 +1,4 @@
-"""Each user's latest certificate. The audit log has it too, but drops its oldest entries."""
+"""Users' certificates and tenants. The audit log has them too, but drops its oldest entries."""
 
 import re
 from collections.abc import Iterable
@@ -19,6 +19,11 @@ def extract_user_serials(entries: Iterable[AuditEntry]) -> dict[str, str]:
     return serials
 
 
+def extract_member_tenants(entries: Iterable[AuditEntry]) -> set[str]:
+    matches = (re.match(r"role=member scope=(\S+)", entry.detail) for entry in entries)
+    return {match[1] for match in matches if match}
+
+
 def find_audit_start(state: ClusterState) -> str:
     """Return the time of the first entry if earlier ones may have been dropped, or else ""."""
     is_full = len(state.audit_log) >= MAX_AUDIT_ENTRY_COUNT
@@ -28,4 +33,5 @@ def find_audit_start(state: ClusterState) -> str:
 def start_user_record(context: Context) -> None:
     state = context.state
     state.user_serials = extract_user_serials(state.audit_log)
+    state.member_tenants = extract_member_tenants(state.audit_log)
     state.user_record_start = find_audit_start(state)

@@ -13,7 +13,7 @@ import secrets
 import time
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta
 from functools import partial
 from itertools import islice
 from typing import Literal, NamedTuple
@@ -37,6 +37,7 @@ _PRUNE_POLL_SECONDS = 2.0
 _THREAD_COUNT = 4
 # Other objects under the prefix are someone else's, and are never deleted.
 _BLOB_KEY = re.compile(r"[0-9]+-[\w-]+\.[0-9a-f]{32}")
+_TIME_FORMAT = "%Y%m%dT%H%M%S.%f"
 _BACKUP_NAME = re.compile(r"[0-9]{8}T[0-9]{6}\.[0-9]{3}Z-[0-9a-f]{6}")
 
 
@@ -69,8 +70,13 @@ def _get_blob_key(blob: StoredBlob) -> str:
     return f"{blob.id}.{blob.digest}"
 
 
-def _create_name() -> str:
-    timestamp = datetime.now(UTC).strftime("%Y%m%dT%H%M%S.%f")[:-3]
+def _create_name(earlier_names: Sequence[str] = ()) -> str:
+    """Names give the backups' order, so it follows earlier_names even if a clock was ahead."""
+    start_time = datetime.now(UTC)
+    if earlier_names:
+        latest_time = datetime.strptime(max(earlier_names).partition("Z")[0], _TIME_FORMAT)
+        start_time = max(start_time, latest_time.replace(tzinfo=UTC) + timedelta(milliseconds=1))
+    timestamp = start_time.strftime(_TIME_FORMAT)[:-3]
     return f"{timestamp}Z-{secrets.token_hex(3)}"
 
 
@@ -231,7 +237,7 @@ class Repository:
     @contextlib.contextmanager
     def start_backup(self) -> Iterator[BackupWriter]:
         """Wait for any prune to end."""
-        name = _create_name()
+        name = _create_name(self.list_names())
         with hold_lock(self.bucket, name) as lock:
             while any(
                 is_live and other.startswith(_PRUNE_LOCK_PREFIX)
