@@ -60,8 +60,12 @@ I expected the lead about `int8` to need the scales. It does not: the most frequ
 | `int8`, from the sum alone | 100% in 19 of 20 | Up to 1% |
 | `bfloat16`, with unequal weights | 65% to 95% | 0% |
 
-Rounding the sum was rejected. It can exceed the members' norms, which the cluster refuses, and it breaks a private task's bound on one box. Noise on a member, scaled back to that member's norm, keeps both.
-Only the four heaviest members get it, since it costs several passes over an update.
+Rounding the sum was rejected. It can exceed the members' norms, which the cluster refuses, and it breaks a private task's bound on one box.
+Commit `a61d7083` instead gave the four heaviest members noise of one rounding step, scaled back to each one's norm, with the results above.
+I removed it again: a version was then no longer the exact aggregation of its manifest, and the independent check found one off by 0.0019. I had run only the gateway's tests before it went in.
+
+The option left is to lease `native` updates at such a site, and have its gateway reject others, as it does coarse `quantized` ones. That is exact, and the sum on the wide-area link is float32 anyway.
+It needs the leader to plan a lease's upload by its site, and does not help a 16-bit model.
 
 ## Short rounds
 

@@ -1,6 +1,7 @@
 """A real gateway applies its tickets' limits, and with min_sum_size lets no single norm leave."""
 
 import asyncio
+import re
 
 import msgspec
 import numpy as np
@@ -85,5 +86,7 @@ async def test_gross_change_of_an_integer_table_is_rejected(
 
     await asyncio.to_thread(wait_until, lambda: client.get_version(name).number == 1)
     assert "integer tensor 'count' by 1000000000" in rejection.message
-    assert b"1000000000" not in msgspec.json.encode(client.get_task(name)) or min_sum_size == 1
+    # The digits of a time, such as 94.41000000000003, are no match.
+    is_shown = re.search(rb"(?<![\d.])1000000000", msgspec.json.encode(client.get_task(name)))
+    assert not is_shown or min_sum_size == 1
     assert client.pull_model(name).to_numpy()["count"] == 6

@@ -1,19 +1,14 @@
-"""A gateway's sums of rounded updates: no larger than those together, and not showing each."""
+"""Keeping a gateway's sum of `quantized` updates no larger than those updates together."""
 
 from collections.abc import Sequence
 
 from lomara.aggregation import get_sum_layout
-from lomara.aggregation.dithering import add_dither
 from lomara.aggregation.forwarding import encode_sum, get_forwarded_size, write_forwarded_update
 from lomara.aggregator.context import IngestContext
 from lomara.aggregator.sums import SpooledUpdate, detect_damaged_file
 from lomara.protocol.errors import LomaraError
-from lomara.protocol.link import Update
 from lomara.protocol.tensors import compute_digest
 from lomara.protocol.tensors.quantized import list_exact_tensors
-
-# For the trunk and for each head. The noise of its heaviest members also covers the others' grids.
-_DITHERED_MEMBER_COUNT = 4
 
 
 def is_forwarding_smaller(members: Sequence[SpooledUpdate]) -> bool:
@@ -37,25 +32,6 @@ async def forward_updates(context: IngestContext, members: Sequence[SpooledUpdat
     for member in members:
         offset = write_forwarded_update(output, offset, await _load_update(context, member))
     return output
-
-
-async def dither_sum(
-    context: IngestContext,
-    members: Sequence[SpooledUpdate],
-    updates: Sequence[Update],
-    total: memoryview,
-) -> None:
-    """For a dense sum of `int8` or `bfloat16` updates."""
-    lease_ids: set[str] = set()
-    for task in ("", *members[0].ticket.tasks):
-        ranked = sorted((-x.get_member_weight(task), x.lease) for x in updates)
-        lease_ids.update(lease_id for weight, lease_id in ranked[:_DITHERED_MEMBER_COUNT] if weight)
-    for member, update in zip(members, updates, strict=True):
-        if update.lease in lease_ids:
-            data = await _load_update(context, member)
-            await context.compute_threads.run(
-                add_dither, total, member.layout, data, update, member.digest
-            )
 
 
 async def round_sum(

@@ -31,7 +31,6 @@ from lomara.gateway.privacy import (
     separate_repetitions,
 )
 from lomara.gateway.quantized_sums import (
-    dither_sum,
     forward_updates,
     is_forwarding_smaller,
     round_sum,
@@ -43,7 +42,6 @@ from lomara.protocol.errors import RETRYABLE_CODES, LomaraError
 from lomara.protocol.gateways import MAX_SUM_SIZE
 from lomara.protocol.limits import NormExcess
 from lomara.protocol.sum_members import SumBase, SumMembers, create_sum_base
-from lomara.protocol.tasks import RESIDUAL_ENCODINGS
 from lomara.protocol.tensors import Layout, compute_digest
 from lomara.protocol.values import parse_lease_id
 from lomara.storage.disk_threads import DiskThreads
@@ -397,8 +395,6 @@ class GatewaySumWriter(SumWriter):
         if quantization and self._min_sum_size == 1 and is_forwarding_smaller(members):
             return await forward_updates(self._context, members)
         total = await super()._compute_sum(batch)
-        if self._min_sum_size > 1 and members[0].ticket.encoding in RESIDUAL_ENCODINGS:
-            await dither_sum(self._context, members, batch.updates, total)
         # A private task's bound on each box's influence would not hold for a rounded sum.
         if quantization and self._min_sum_size > 1 and not quantization.is_clipped:
             bits = quantization.compute_sum_bits(item.sample_count for item in batch.updates)

@@ -38,7 +38,7 @@ from lomara.protocol.tensors.norms import BLOCK_SIZE
 
 SCALES_TENSOR = "__scales__"
 QUANTIZATION_GROUP_SIZE = 1024
-INT8_LIMIT = 127
+_INT8_LIMIT = 127
 
 
 class EncodedUpdate(NamedTuple):
@@ -186,10 +186,10 @@ def compute_delta(
 def _quantize_delta(delta: Array, encoded: Array, scales: Array) -> Array:
     """Fill encoded and scales from the flat delta, and return the values that they decode to."""
     starts = np.arange(0, delta.size, QUANTIZATION_GROUP_SIZE)
-    scales[:] = np.maximum.reduceat(np.abs(delta), starts) / INT8_LIMIT
+    scales[:] = np.maximum.reduceat(np.abs(delta), starts) / _INT8_LIMIT
     element_scales = np.repeat(scales, QUANTIZATION_GROUP_SIZE)[: delta.size]
     levels = np.divide(delta, element_scales, out=np.zeros_like(delta), where=element_scales > 0)
     # A subnormal scale is inexact enough for a level to exceed the limit.
-    encoded[:] = np.rint(levels).clip(-INT8_LIMIT, INT8_LIMIT)
+    encoded[:] = np.rint(levels).clip(-_INT8_LIMIT, _INT8_LIMIT)
     decoded: Array = encoded * element_scales
     return decoded
