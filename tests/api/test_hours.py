@@ -2,7 +2,7 @@ from datetime import datetime
 
 import pytest
 
-from lomara.coordinator.site_hours import is_outside_hours, list_clock_commands
+from lomara.coordinator.site_hours import ClockSchedule, is_outside_hours, list_clock_commands
 from lomara.core.commands import SetSiteRules, SetWallTime
 from lomara.core.state import ClusterState
 from lomara.protocol.errors import LomaraError
@@ -62,3 +62,23 @@ def test_leader_closes_a_site_when_its_window_ends():
         SetWallTime(end_time + 60),
         SetSiteRules("north", SiteRules(hours=NIGHTS, is_outside_hours=True)),
     ]
+
+
+def test_leader_of_another_cell_keeps_the_hours_of_its_own_sites():
+    rules = dict.fromkeys(("north", "south"), SiteRules(hours=NIGHTS))
+    state = ClusterState(copy_count=1, cell=1, site_rules=rules, site_cells={"north": 1})
+    state.wall_time_origin = wall_time = parse_time("2026-01-06T05:01Z")
+
+    assert list_clock_commands(state, wall_time) == [
+        SetSiteRules("north", SiteRules(hours=NIGHTS, is_outside_hours=True))
+    ]
+
+
+def test_delayed_rules_and_sites_from_the_root_are_checked_before_the_next_grant():
+    state, schedule = ClusterState(copy_count=1, cell=1), ClockSchedule()
+    assert [schedule.start_check(state, time) for time in (5, 5.5, 6)] == [True, False, True]
+
+    state.site_rules["north"] = SiteRules(hours=NIGHTS)
+    assert [schedule.start_check(state, 6) for _ in range(2)] == [True, False]
+    state.site_cells = {"north": 1}
+    assert [schedule.start_check(state, 6) for _ in range(2)] == [True, False]

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from lomara.coordinator.replication import driver as driver_module
 from lomara.coordinator.replication import isolation
-from lomara.core.blobs import add_blob
+from lomara.core.blobs import add_blob, add_remote_blob
 from lomara.core.state import ClusterState, Worker
 from lomara.leadership.controller import Controller
 from lomara.protocol.health import WorkerHealth
@@ -74,11 +74,12 @@ async def test_leader_resigns_if_only_a_follower_reaches_a_second_zone(
         ("", "cd", 0),
     ],
 )
+@pytest.mark.parametrize("add_reference", [add_blob, add_remote_blob])
 async def test_leader_resigns_if_only_a_follower_reaches_a_blob(
-    monkeypatch, holders, unlinked_nodes, expected_count
+    monkeypatch, add_reference, holders, unlinked_nodes, expected_count
 ):
     driver = create_driver("a", "b")
-    add_blob(driver.controller.state, Blob("1-a", "", 1, list(holders)))
+    add_reference(driver.controller.state, Blob("1-a", "", 1, list(holders)))
     list_unlinked_nodes = mock.AsyncMock(return_value=[(), tuple(unlinked_nodes)])
 
     await run_checks(monkeypatch, isolation.resign_when_isolated(driver, list_unlinked_nodes))

@@ -1,5 +1,6 @@
 """A real cluster of two cells, as its users see it."""
 
+import contextlib
 import json
 import re
 import shutil
@@ -122,6 +123,33 @@ def test_revocation_is_in_force_in_the_boxs_cell(client):
         wait_until(lambda: not client.get_site("north").list_boxes()[0].is_online, timeout=10)
     finally:
         client.admin.set_revocation("box", "a", revoked=False)
+
+
+def test_changes_are_pending_and_models_readable_while_a_cell_is_down(cluster, client, tmp_path):
+    submit_task(client, "pending", best_metric="loss", evaluation_box_count=0)
+    wait_for_versions(client, "pending", 2)
+    node, profile = cluster.node_names[-1], cluster.directory.operator_directory
+    addresses = client.profile.coordinators[:1]
+    with contextlib.ExitStack() as stack:
+        single_attempt = stack.enter_context(
+            Client(profile, coordinators=addresses, retry_seconds=0)
+        )
+        for name in cluster.node_names:
+            process = find_coordinator(cluster, name, 1)
+            process.suspend()
+            stack.callback(process.resume)
+
+        with pytest.raises(LomaraError, match=r"pending.* the cells \[1\]"):
+            single_attempt.cancel_task("pending")
+        with pytest.raises(LomaraError, match=r"pending.* the cells \[1\]"):
+            single_attempt.admin.drain_node(node)
+        assert client.pull_model("pending", "best").version >= 1
+        assert client.export_tensorboard("pending", tmp_path).exists()
+    try:
+        assert client.get_task("pending").status == "cancelled"
+        assert [x.name for x in client.get_status().nodes if x.draining] == [node]
+    finally:
+        client.admin.drain_node(node, draining=False)
 
 
 def test_port_of_another_cell_serves_no_user(cluster):

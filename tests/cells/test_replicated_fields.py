@@ -20,11 +20,12 @@ LOCAL_FIELDS = {
 # Only the root reads these.
 ROOT_FIELDS = {
     Job: "optimizer_state_id optimizer_members stored_base_versions may_have_statistics "
-    "recent_staleness head_staleness summaries trunk_id is_minimum_raised remote_sums",
+    "recent_staleness head_staleness summaries trunk_id is_minimum_raised remote_sums "
+    "is_training_revoked",
     Task: "changes site_metrics splits dominant_box was_paused rankings initial_digest "
     "has_replaced_trunk initial_weight is_released archives parent stop_version "
     "stopping_start_version evaluation_record is_optimizer_reset",
-    Round: "due_time duplicate_count awaited_cells",
+    Round: "due_time duplicate_count awaited_cells own_metrics",
 }
 
 

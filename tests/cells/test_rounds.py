@@ -148,6 +148,42 @@ def test_round_is_reopened_if_a_late_update_raises_min_boxes(cells):
     assert cells.aggregate() == leases
 
 
+def test_reopened_round_has_the_metrics_of_each_update_once(cells):
+    cells.first.declare("d", privacy=PrivacyRules(min_boxes=4))
+    cells.submit(min_updates=4)
+    store_update(cells.root, "a", scalars={"task": {"loss": 1.0}})
+    cells.advance(60)
+    cells.root.apply(commands.UpdateTask("task", {"min_updates": 1}))
+    store_update(cells.first, "d", scalars={"task": {"loss": 10.0}})
+    store_update(cells.root, "b", scalars={"task": {"loss": 100.0}})  # After the seal.
+    assert cells.collect_parts() is None
+    store_update(cells.second, "g", scalars={"task": {"loss": 1000.0}})
+
+    cells.publish()
+
+    version = cells.root.state.tasks["task"].versions[1]
+    assert compute_means(version.metrics) == {"loss": 1111 / 4}
+    assert {site: x.report_count for site, x in version.site_metrics.items()} == {
+        "site0": 2,
+        "site2": 1,
+    }
+
+
+def test_recovery_keeps_the_metrics_of_the_cells_that_lost_no_sum(cells):
+    cells.submit()
+    for cell, box, loss in zip(cells.cells, "adg", (1.0, 100.0, 3.0), strict=True):
+        store_update(cell, box, scalars={"task": {"loss": loss}})
+    [item] = cells.first.get_job().open_round.sums
+    cells.advance(60)
+    cells.first.apply(commands.SetUnreadableBlobs([item.blob_id], []))
+    cells.advance(1)
+
+    cells.apply(commands.RecoverTask("task"))
+    cells.publish()
+
+    assert compute_means(cells.root.state.tasks["task"].versions[1].metrics) == {"loss": 2.0}
+
+
 def test_abort_revokes_the_leases_of_every_cell_and_keeps_the_updates(cells):
     cells.submit(min_updates=2, abort_seconds=70)
     leases, running = cells.first.train("d"), cells.second.grant("g")

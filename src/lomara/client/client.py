@@ -173,6 +173,10 @@ class Client:
     def get_task(self, task: str) -> api.TaskDetail:
         return self.session.call(routes.GET_TASK, task=task)
 
+    def _get_root_task(self, task: str) -> api.TaskDetail:
+        """Like get_task, but it needs no other cell, whose leases and updates it omits."""
+        return self.session.call(routes.GET_TASK, api.TaskQuery(root_only=True), task=task)
+
     def update_task(
         self,
         task: str,
@@ -354,8 +358,8 @@ class Client:
         from lomara.client.tensorboard import write_events
 
         run_directory = expand_path(directory) / task
-        task_id, versions = self.get_task(task).id, self.list_versions(task)
-        self._get_same_task(task, task_id)
+        task_id, versions = self._get_root_task(task).id, self.list_versions(task)
+        _check_same_task(self._get_root_task(task), task_id)
         write_events(run_directory, task_id, versions, self._create_time_converter())
         return run_directory
 
@@ -368,8 +372,8 @@ class Client:
         """
         from lomara.client.mlflow import write_run
 
-        detail, versions = self.get_task(task), self.list_versions(task)
-        self._get_same_task(task, detail.id)
+        detail, versions = self._get_root_task(task), self.list_versions(task)
+        _check_same_task(self._get_root_task(task), detail.id)
         experiment = experiment or detail.tenant
         return write_run(tracking_uri, experiment, detail, versions, self._create_time_converter())
 
@@ -400,12 +404,13 @@ class Client:
         """
         start_time = time.monotonic()
         reported_keys: set[str | int] = set()
-        task_id = self.get_task(task).id
+        task_id = self._get_root_task(task).id
         while True:
-            detail = self._get_same_task(task, task_id)
+            detail = self.get_task(task)
+            _check_same_task(detail, task_id)
             if detail.latest.number > since:
                 versions = self.list_versions(task, since)
-                self._get_same_task(task, task_id)
+                _check_same_task(self._get_root_task(task), task_id)
                 for version in versions:
                     since = version.number
                     yield version
@@ -422,22 +427,21 @@ class Client:
                 )
             time.sleep(poll_seconds)
 
-    def _get_same_task(self, task: str, task_id: str) -> api.TaskDetail:
-        detail = self.get_task(task)
-        # A coordinator that is not upgraded yet reports no ID.
-        if task_id and detail.id not in (task_id, ""):
-            raise LomaraError("not_found", f"task {task!r} was deleted, and its name was reused")
-        return detail
-
     def pull_model(self, task: str, version: VersionSelector = "latest") -> "Model":
         """Download a retained version and check its digest."""
         if version == "best":
-            _warn_about_best_version(task, self.get_task(task))
+            _warn_about_best_version(task, self._get_root_task(task))
         route = routes.PULL_MODEL
         path = route.format_path(task=task, version=version)
         return self.session.send(
             route.method, path, lambda reply: _read_model(task, reply), is_transfer=True
         )
+
+
+def _check_same_task(detail: api.TaskDetail, task_id: str) -> None:
+    # A coordinator that is not upgraded yet reports no ID.
+    if task_id and detail.id not in (task_id, ""):
+        raise LomaraError("not_found", f"task {detail.name!r} was deleted, and its name was reused")
 
 
 def _warn_about_best_version(task: str, detail: api.TaskDetail) -> None:

@@ -9,11 +9,11 @@ from msgspec.structs import replace
 
 from lomara.core.commands import Command, SetSiteRules, SetWallTime
 from lomara.core.state import ClusterState
-from lomara.protocol.cells import ROOT_CELL
 from lomara.protocol.errors import LomaraError
-from lomara.protocol.site_api import AllowedHours
+from lomara.protocol.site_api import AllowedHours, SiteRules
 
 MAX_CLOCK_ERROR_SECONDS = 2.0
+CHECK_INTERVAL_SECONDS = 1.0  # Real seconds.
 
 _DAY_NAMES = ("monday", "tuesday", "wednesday", "thursday", "friday", "saturday", "sunday")
 _MINUTES_PER_DAY = 24 * 60
@@ -37,9 +37,10 @@ def list_clock_commands(state: ClusterState, wall_time: float) -> list[Command]:
     commands: list[Command] = []
     if abs(state.wall_time - wall_time) > MAX_CLOCK_ERROR_SECONDS:
         commands.append(SetWallTime(wall_time))
-    if state.cell != ROOT_CELL:  # The root decides the hours, and forwards each change.
-        return commands
     for site, rules in state.site_rules.items():
+        # The root serves every site's rules. Another cell keeps its sites' hours without the root.
+        if not state.is_root and state.get_site_cell(site) != state.cell:
+            continue
         try:
             is_outside = is_outside_hours(rules.hours, wall_time)
         except LomaraError:
@@ -47,6 +48,26 @@ def list_clock_commands(state: ClusterState, wall_time: float) -> list[Command]:
         if is_outside != rules.is_outside_hours:
             commands.append(SetSiteRules(site, replace(rules, is_outside_hours=is_outside)))
     return commands
+
+
+class ClockSchedule:
+    """When a leader applies list_clock_commands."""
+
+    def __init__(self) -> None:
+        self._next_time = 0.0
+        self._site_rules: dict[str, SiteRules] = {}
+        self._site_cells: dict[str, int] = {}
+
+    def start_check(self, state: ClusterState, monotonic_time: float) -> bool:
+        """Return whether one is due. Rules that the root has sent may be outdated on arrival."""
+        if monotonic_time < self._next_time and (
+            state.is_root
+            or (state.site_cells is self._site_cells and state.site_rules == self._site_rules)
+        ):
+            return False
+        self._next_time = monotonic_time + CHECK_INTERVAL_SECONDS
+        self._site_rules, self._site_cells = dict(state.site_rules), state.site_cells
+        return True
 
 
 def _load_time_zone(name: str | None) -> zoneinfo.ZoneInfo:

@@ -230,6 +230,12 @@ class RecoverTask(Tagged):
     task: str
 
 
+class RevokeTraining(Tagged):
+    """Before a rollback: every other cell revokes the training leases of the stalled job."""
+
+    job: str
+
+
 class PinVersion(Tagged):
     task: str
     version: int
@@ -365,6 +371,7 @@ Command = (
     | ChangeTask
     | UpdateTask
     | RecoverTask
+    | RevokeTraining
     | PinVersion
     | ArchiveVersions
     | SetWeight

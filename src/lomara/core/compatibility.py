@@ -32,6 +32,16 @@ def has_user_record(state: ClusterState) -> bool:
 # Operations across cells.
 
 
+def prepares_rollback(state: ClusterState) -> bool:
+    """Whether the root may log RevokeTraining."""
+    return _has_version_5(state)
+
+
+def keeps_reopened_metrics(state: ClusterState) -> bool:
+    """Whether a reopened round keeps the training metrics of its updates."""
+    return _has_version_5(state)
+
+
 # Evaluations and the best version.
 
 

@@ -150,6 +150,8 @@ def apply_command(context: Context, command: commands.Command) -> None:
             _review_queued_leases(context, name)
         case commands.RecoverTask(name):
             recovery.recover_task(context, tasks.get_task(state, name))
+        case commands.RevokeTraining():
+            recovery.revoke_training(context, command)
         case commands.PinVersion(name, number, is_pinned):
             retention.pin_version(context, tasks.get_task(state, name), number, is_pinned)
         case commands.ArchiveVersions():

@@ -237,6 +237,15 @@ class SiteMeans(Record):
     version: int = 0  # Set when a round's means are published.
 
 
+class RoundMetrics(Struct):
+    """The running means of a round, as in its fields of the same names."""
+
+    metrics: dict[str, dict[str, Mean]] = {}
+    site_metrics: dict[str, dict[str, SiteMeans]] = {}
+    affinity_total: list[list[float]] = []
+    affinity_count: int = 0
+
+
 class Round(Struct):
     id: int
     open_time: float
@@ -265,6 +274,7 @@ class Round(Struct):
     is_sent: bool = False  # In another cell: its part of the sealed round is in the outbox.
     root_open_time: float | None = None  # In another cell: open_time by the root's clock.
     sites: set[str] = set()  # Of `boxes`, while the job's min_sites exceeds 1. Never iterated.
+    own_metrics: RoundMetrics | None = None  # In the root: from before it added another's updates.
 
     @property
     def all_sites(self) -> set[str]:
@@ -362,6 +372,8 @@ class Job(Struct):
     quantized_rounds: QuantizedRounds | None = None
     quantization: Quantization | None = None
     review_index: int = 0  # Of the task with which its next review of evaluations starts.
+    # In the root: RevokeTraining was sent, and every definition since then has been stalled.
+    is_training_revoked: bool = False
 
     @property
     def missing_site_count(self) -> int:

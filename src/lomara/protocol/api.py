@@ -418,6 +418,11 @@ class TaskDetail(TaskSummary):
         )
 
 
+class TaskQuery(Struct):
+    # The answer needs no other cell, so its counts of leases, updates and errors omit them.
+    root_only: bool = False
+
+
 class SiteMetricsQuery(Request, omit_defaults=True):
     # Of the evaluations. None: the latest retained version that each site has evaluated.
     version: NonNegativeInt | None = None

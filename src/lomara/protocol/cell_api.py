@@ -28,4 +28,4 @@ class SiteCellRequest(Struct, forbid_unknown_fields=True):
 class SiteCell(Struct):
     site: str
     cell: int  # That owns the site now.
-    target_cell: int | None = None  # While the site is moving.
+    target_cell: int | None = None  # While the site is moving, until that cell has committed it.

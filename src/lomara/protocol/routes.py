@@ -98,7 +98,7 @@ LIST_RESULTS = Route(
     "List the tasks with their specs, and their latest and best versions.")
 GET_TASK = Route(
     "get_task", "GET", "/v1/tasks/{task}", TASK_READERS, api.TaskDetail,
-    "Get a task's spec, share, open round and errors.")
+    "Get a task's spec, share, open round and errors.", api.TaskQuery)
 LIST_SITE_METRICS = Route(
     "list_site_metrics", "GET", "/v1/tasks/{task}/sites", TASK_READERS, api.SiteMetricsList,
     "List a task's updates, errors and metrics for each site.", api.SiteMetricsQuery)

@@ -132,6 +132,8 @@ class Change:
     # The response has Call.derive_secret, which is never stored. A repetition only computes it.
     has_secret: bool = False
     task_names: tuple[str, ...] = ()  # Those that the request names outside its path.
+    # If set, `commands` only prepare the other cells. The action runs again once this returns True.
+    is_prepared: Callable[[], bool] | None = None
 
 
 Query = Callable[[Call], msgspec.Struct]

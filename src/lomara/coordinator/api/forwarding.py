@@ -41,7 +41,12 @@ from lomara.coordinator.api.idempotency import (
 )
 from lomara.coordinator.api.pacing import LoopPacer, create_flow
 from lomara.coordinator.cells.client import CellClient
-from lomara.coordinator.cells.gathering import CELL_QUERY_NAMES, select_cells, wait_for_cells
+from lomara.coordinator.cells.gathering import (
+    CELL_QUERY_NAMES,
+    FINAL_QUERY_NAMES,
+    CellWaiter,
+    select_cells,
+)
 from lomara.coordinator.replication.admission import Priority
 from lomara.coordinator.replication.driver import Driver
 from lomara.core.commands import RecordAudit
@@ -94,6 +99,7 @@ class LeaderForwarder:
             node,
             lambda name, path, body, cell: self.post_to_coordinator(name, path, body, cell=cell),
         )
+        self._cell_waiter = CellWaiter(driver)
         self.pacer = LoopPacer(driver)
         self.archiver = VersionArchiver(driver, node)
         self._queries = {query.__name__: query for query in queries}
@@ -145,6 +151,7 @@ class LeaderForwarder:
         the start of an action whose caller has stated none.
         """
         timeout_seconds = self._node.timing.forwarding_timeout_seconds
+        stale_error: LomaraError | None = None
         try:
             async with asyncio.timeout(timeout_seconds):
                 is_action = envelope.operation in self._actions
@@ -153,15 +160,21 @@ class LeaderForwarder:
                     envelope = replace(envelope, start_time=start_time)
                 while True:
                     response = await self._attempt_call(envelope)
-                    if response is not None:
-                        return response
+                    if isinstance(response, bytes):
+                        break
+                    stale_error = response
                     await asyncio.sleep(POLL_INTERVAL_SECONDS)
         except TimeoutError:
+            if stale_error:
+                raise LomaraError("unavailable", stale_error.message) from None
             raise LomaraError(
                 "unavailable",
                 f"the leader did not answer coordinator {self._node.name} within "
                 f"{timeout_seconds:g} s; an action may still take effect",
             ) from None
+        if query_name := FINAL_QUERY_NAMES.get(envelope.operation):
+            await self._query_cells(envelope, query_name)
+        return response
 
     def list_active_cells(self) -> list[int]:
         """Return the other cells, without those that this replica knows to have had no site."""
@@ -169,19 +182,17 @@ class LeaderForwarder:
             return list(self._driver.controller.state.active_cells)
         return list(self.cells.list_cells())
 
-    async def _add_cell_answers(self, envelope: Envelope) -> Envelope:
-        if (query_name := CELL_QUERY_NAMES.get(envelope.operation)) is None:
-            return envelope
+    async def _query_cells(self, envelope: Envelope, query_name: str) -> tuple[bytes, ...]:
         cells = select_cells(self._driver.controller.state, envelope, self.list_active_cells())
         body = msgspec.msgpack.encode(replace(envelope, operation=query_name))
-        answers = await self.cells.post_to_cells(cells, FORWARDING_PATH, body)
-        return replace(envelope, cell_answers=tuple(answers))
+        return tuple(await self.cells.post_to_cells(cells, FORWARDING_PATH, body))
 
-    async def _attempt_call(self, envelope: Envelope) -> bytes | None:
-        """Return None if the leader is unreachable or deposed, or a cell's answer is outdated."""
+    async def _attempt_call(self, envelope: Envelope) -> bytes | LomaraError | None:
+        """Return None if the leader is unreachable or deposed, and an error if a cell's answer is
+        outdated. Both need another attempt."""
         leader = self.get_leader()
-        if self.cells.list_cells():
-            envelope = await self._add_cell_answers(envelope)
+        if self.cells.list_cells() and (query_name := CELL_QUERY_NAMES.get(envelope.operation)):
+            envelope = replace(envelope, cell_answers=await self._query_cells(envelope, query_name))
         try:
             if leader == self._node.name:
                 return await self.run_operation(envelope)
@@ -189,8 +200,10 @@ class LeaderForwarder:
         except (aiohttp.ClientError, OSError):
             return None
         except LomaraError as error:
-            if error.code == "no_quorum" or (error.code == "stale" and envelope.cell_answers):
+            if error.code == "no_quorum":
                 return None
+            if error.code == "stale" and envelope.operation in CELL_QUERY_NAMES:
+                return error
             raise
 
     async def _forward_call(self, leader: str, envelope: Envelope) -> bytes | None:
@@ -262,7 +275,7 @@ class LeaderForwarder:
         term = self._driver.get_term()
         if action := self._actions.get(envelope.operation):
             response = await self._answer_action(action, envelope)
-            await wait_for_cells(self._driver, envelope.operation)
+            await self._cell_waiter.wait_for_commits(envelope)
             return response
         if query := self._queries.get(envelope.operation):
             if envelope.operation in _ADVISORY_QUERIES:
@@ -325,6 +338,10 @@ class LeaderForwarder:
             await term.wait_for_commit()
             return msgspec.json.encode(change.response)
         check_not_outdated(call, change)
+        if change.is_prepared:
+            await self._driver.execute(*change.commands)
+            await self._cell_waiter.wait_for_preparation(change.is_prepared)
+            return await self._commit_action(action, envelope)
         identity = envelope.identity
         entry = AuditEntry(
             wall_time=datetime.now(UTC).isoformat(timespec="milliseconds"),

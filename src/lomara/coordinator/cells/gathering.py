@@ -9,16 +9,18 @@ from lomara.coordinator.api.operations import (
     bundles,
     cluster,
     credentials,
+    forks,
     gateways,
+    quotas,
     rotation,
     sites,
     statistics,
     tasks,
     usage,
+    user_tokens,
     versions,
 )
-from lomara.coordinator.api.operations.cells import set_site_cell
-from lomara.coordinator.cells.task_counts import count_cell_task, list_cell_loads
+from lomara.coordinator.cells.task_counts import count_cell_task, is_root_only, list_cell_loads
 from lomara.coordinator.replication.driver import Driver
 from lomara.core.state import ClusterState
 from lomara.protocol.errors import LomaraError
@@ -26,6 +28,7 @@ from lomara.protocol.errors import LomaraError
 # Real seconds. Below the time for which a forwarding coordinator waits.
 ACKNOWLEDGMENT_TIMEOUT_SECONDS = 2.0
 POLL_SECONDS = 0.005
+MAX_PENDING_REQUEST_COUNT = 1000
 
 _CELL_QUERY_BY_OPERATION: dict[Callable[..., object], Query] = {
     tasks.list_tasks: list_cell_loads,
@@ -41,7 +44,6 @@ _CELL_QUERY_BY_OPERATION: dict[Callable[..., object], Query] = {
     credentials.enrol_box: credentials.find_online_name,
     rotation.list_outdated_certificates: rotation.count_cell_certificates,
     bundles.delete_bundle: bundles.check_bundle_unused,
-    cluster.drain_node: cluster.expire_inventories,
     blobs.create_snapshot: blobs.hold_cell_blobs,
 }
 # The query that the other cells run first, by the name of the root's operation.
@@ -49,26 +51,31 @@ CELL_QUERY_NAMES = {key.__name__: x.__name__ for key, x in _CELL_QUERY_BY_OPERAT
 # All that the leader of another cell runs. Only the root has actions.
 CELL_QUERIES: tuple[Query, ...] = (
     *_CELL_QUERY_BY_OPERATION.values(),
+    cluster.expire_inventories,
     cluster.get_status,
     blobs.download_blob,
 )
 
-# They protect a site or a copy, so they succeed only once every cell has applied them.
-_RESTRICTIONS = frozenset(
+# The query that the other cells run once they have committed the action, by the action's name.
+FINAL_QUERY_NAMES = {cluster.drain_node.__name__: cluster.expire_inventories.__name__}
+
+# No cell can act against these, whether it knows of them or not. Every other action succeeds only
+# once every cell has committed it. A new task's response has a warning while a cell is not linked.
+_ROOT_ACTIONS = frozenset(
     action.__name__
     for action in (
-        credentials.set_revocation,
-        cluster.drain_node,
-        sites.pause_site,
-        sites.set_site_hours,
-        sites.withdraw_site,
-        bundles.revoke_approval,
+        *blobs.ACTIONS,
+        *forks.ACTIONS,
+        *quotas.ACTIONS,
+        *user_tokens.ACTIONS,
+        bundles.push_bundle,
+        credentials.create_site_token,
+        credentials.create_user,
+        credentials.delete_site_tokens,
+        credentials.enrol_box,
+        credentials.renew_certificate,
+        versions.pin_version,
     )
-)
-# They wait only for the linked cells, so that the caller's next read sees them everywhere.
-_AWAITED_ACTIONS = frozenset(
-    action.__name__
-    for action in (*sites.ACTIONS, *tasks.ACTIONS, bundles.approve_bundle, set_site_cell)
 )
 
 
@@ -78,28 +85,59 @@ def select_cells(state: ClusterState, envelope: Envelope, cells: Iterable[int]) 
         site = credentials.find_enrolling_site(state, envelope)
     elif envelope.operation == sites.list_site_boxes.__name__:
         site = envelope.parameters["site"]
+    elif envelope.operation == tasks.get_task.__name__ and is_root_only(envelope):
+        return []
     else:
         return list(cells)
     return [cell for cell in cells if cell == state.get_site_cell(site)]
 
 
-async def wait_for_cells(driver: Driver, operation: str) -> None:
-    """Call on the root's leader, once it has committed the action."""
-    is_required = operation in _RESTRICTIONS
-    active_cells = driver.controller.state.active_cells
-    if not active_cells or not (is_required or operation in _AWAITED_ACTIONS):
-        return
-    term, links, loop = driver.get_term(), driver.controller.cells, asyncio.get_running_loop()
-    positions = {cell: x for cell, x in links.get_positions().items() if cell in active_cells}
-    deadline = loop.time() + ACKNOWLEDGMENT_TIMEOUT_SECONDS
-    while lagging_cells := links.list_lagging_cells(positions):
-        is_late = loop.time() > deadline or not term.is_active
-        if not is_required and (is_late or term.cell_links.keys().isdisjoint(lagging_cells)):
+class CellWaiter:
+    """On the root's leader, delays the response to an action until the other cells have it."""
+
+    def __init__(self, driver: Driver) -> None:
+        self._driver = driver
+        # By epoch and request ID: the outbox positions that a pending action awaits. Otherwise each
+        # attempt would await later messages, and never succeed while a cell lags by the timeout.
+        self._pending_positions: dict[tuple[int, str], dict[int, int]] = {}
+
+    async def wait_for_commits(self, envelope: Envelope) -> None:
+        """Call once the root has committed the action. Raise `unavailable` while it is pending."""
+        controller = self._driver.controller
+        active_cells, links = controller.state.active_cells, controller.cells
+        if not active_cells or envelope.operation in _ROOT_ACTIONS:
             return
-        if is_late:
+        key = (controller.state.epoch, envelope.request_id or "")
+        positions = self._pending_positions.get(key) or {
+            cell: x for cell, x in links.get_positions().items() if cell in active_cells
+        }
+        if await self._wait_until(lambda: not links.list_lagging_cells(positions)):
+            return
+        if envelope.request_id:
+            self._pending_positions[key] = positions
+            if len(self._pending_positions) > MAX_PENDING_REQUEST_COUNT:
+                del self._pending_positions[next(iter(self._pending_positions))]
+        raise LomaraError(
+            "unavailable",
+            f"the change is pending: the root has committed it, but the cells "
+            f"{links.list_lagging_cells(positions)} have not, so it is not in force at their "
+            "sites until they do. See `lomara status`",
+        )
+
+    async def wait_for_preparation(self, is_prepared: Callable[[], bool]) -> None:
+        if not await self._wait_until(is_prepared):
             raise LomaraError(
                 "unavailable",
-                f"the change is committed, but the cells {lagging_cells} have not applied it yet, "
-                "so it is not in force at their sites. Repeat the command, and see `lomara status`",
+                "not every cell has prepared for the change, so it was not made; see "
+                "`lomara status`",
             )
-        await asyncio.sleep(POLL_SECONDS)
+
+    async def _wait_until(self, condition: Callable[[], bool]) -> bool:
+        """Return False after the timeout, or once the term has ended."""
+        term, loop = self._driver.get_term(), asyncio.get_running_loop()
+        deadline = loop.time() + ACKNOWLEDGMENT_TIMEOUT_SECONDS
+        while not condition():
+            if loop.time() > deadline or not term.is_active:
+                return False
+            await asyncio.sleep(POLL_SECONDS)
+        return True

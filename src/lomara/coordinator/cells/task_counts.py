@@ -3,18 +3,23 @@
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
 
+import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
-from lomara.coordinator.api.calls import Call
+from lomara.coordinator.api.calls import Call, Envelope
 from lomara.coordinator.api.stalls import find_blocking_rejections
 from lomara.coordinator.cells.shares import CellShare, merge_shares
+from lomara.core.cells.state import RoundCount
 from lomara.core.jobs.demand import get_open_version
 from lomara.core.rounds.sealing import count_open_updates
 from lomara.core.site_state import get_record_key
 from lomara.core.state import Job, Task
+from lomara.leadership.cells.reports import count_round_boxes
+from lomara.leadership.cells.root import add_counts
 from lomara.leadership.controller import Controller
 from lomara.protocol import api
+from lomara.protocol.errors import LomaraError
 from lomara.protocol.limits import NormExcess
 from lomara.protocol.resources import RESOURCE_NAMES
 
@@ -46,6 +51,7 @@ class TaskCounts(Struct):
     last_errors: dict[str, api.ErrorSource]
     last_rejection: str
     rejected_boxes: list[api.RejectedBox]
+    round_count: RoundCount | None = None  # None from a leader of release 0.5.0.
 
 
 class OptionalTaskCounts(Struct):
@@ -112,6 +118,7 @@ def _count_task(call: Call, task: Task) -> TaskCounts:
         last_errors=task.last_errors,
         last_rejection=task.last_rejection,
         rejected_boxes=_list_rejected_boxes(job),
+        round_count=count_round_boxes(job),
     )
 
 
@@ -144,6 +151,40 @@ def list_task_counts(call: Call, task: Task) -> list[TaskCounts]:
     """Return the root's counts, and then the other cells' answers to count_cell_task."""
     answers = (answer.counts for answer in call.decode_cell_answers(OptionalTaskCounts))
     return [_count_task(call, task), *(x for x in answers if x and x.key == _get_key(task))]
+
+
+def is_root_only(envelope: Envelope) -> bool:
+    """A coordinator of release 0.5.0 forwards get_task without a query."""
+    return (
+        envelope.body != b"null"
+        and msgspec.json.decode(envelope.body, type=api.TaskQuery).root_only
+    )
+
+
+def recount_open_round(call: Call, task: Task, cells: list[TaskCounts]) -> Job:
+    """Return a copy of the task's job whose open round has the boxes in the cells' answers.
+
+    The cells' reports are older, and lack an update that its cell no longer counts as open. Clients
+    infer a cancelled task's end from these counts, so each must follow the cancellation.
+    """
+    state, job = call.state, call.state.jobs[task.job]
+    answers = [cell.round_count for cell in cells[1:]]
+    if not state.active_cells or is_root_only(call.envelope) or None in answers:
+        return job
+    counts = [count for count in answers if count and count.revision == job.revision]
+    if len(counts) < len(state.active_cells):
+        if task.status == "cancelled":
+            raise LomaraError(
+                "stale",
+                f"task {task.spec.name!r} is cancelled, but not every cell has committed its last "
+                "change, so it may still publish; see `lomara status`",
+            )
+        return job
+    remote = add_counts(counts)
+    min_box_count = max(job.open_round.min_box_count, remote.min_box_count)
+    return replace(
+        job, open_round=replace(job.open_round, remote=remote, min_box_count=min_box_count)
+    )
 
 
 def add_task_counts(cells: list[TaskCounts]) -> TaskCounts:

@@ -4,6 +4,7 @@ import asyncio
 import math
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Collection
+from itertools import chain
 
 from lomara.coordinator.replication.driver import Driver
 from lomara.leadership.controller import Controller
@@ -43,7 +44,7 @@ async def resign_when_isolated(
         # Workers read only from the nodes that have a session with the leader.
         holders: set[str] = set()
         if nodes != sufficient_nodes or unscanned_seconds >= IDLE_SCAN_SECONDS:
-            blobs = state.blobs.values()
+            blobs = chain(state.blobs.values(), state.remote_blobs.values())
             holders = {x for blob in blobs if nodes.isdisjoint(blob.copies) for x in blob.copies}
             sufficient_nodes, unscanned_seconds = None if holders else nodes, 0.0
         # Receipts would rest on one zone, although one of these nodes runs in a second.

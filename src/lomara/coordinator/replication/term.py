@@ -15,7 +15,7 @@ from lomara.coordinator.links.workers import WorkerLink
 from lomara.coordinator.replication.admission import AdmissionQueue, Flow, Priority
 from lomara.coordinator.replication.snapshots import SnapshotWriter
 from lomara.coordinator.replication.write_priority import WritePriority
-from lomara.coordinator.site_hours import list_clock_commands
+from lomara.coordinator.site_hours import ClockSchedule, list_clock_commands
 from lomara.core.commands import (
     RecordResignation,
     RestoreBackup,
@@ -47,7 +47,6 @@ SHORT_STEP_SECONDS = 0.004  # While writes have priority.
 MAX_STEPS_PER_APPEND = 6  # Bounds the size of the next batch.
 # Commits vary in duration, and one that is slightly early must not postpone a frame to the next.
 FRAME_INTERVAL_TOLERANCE = 0.75
-WALL_CLOCK_INTERVAL_SECONDS = 1.0  # Between checks of the sites' hours.
 
 Result = TypeVar("Result")
 logger = logging.getLogger(__name__)
@@ -80,7 +79,7 @@ class Term:
         self._batch_plan_seconds = 0.0  # The CPU time of the open batch's planning steps.
         self._batch_interval = 0.0  # Real seconds between paced batches, or 0.
         self._failure: Exception | None = None
-        self._next_wall_clock_time = 0.0
+        self._clock_schedule = ClockSchedule()
         self.links: dict[str, WorkerLink] = {}
         self.cell_links: dict[int, FrameSender] = {}  # To the root, or on the root by cell.
         self.cell_epochs: dict[int, int] = {}  # On the root: of each cell's latest linked leader.
@@ -264,8 +263,8 @@ class Term:
         controller, state = self._controller, self._controller.state
         self._wakeup.clear()
         self._advance_time()
-        if (now := asyncio.get_running_loop().time()) >= self._next_wall_clock_time:
-            self._next_wall_clock_time = now + WALL_CLOCK_INTERVAL_SECONDS
+        now = asyncio.get_running_loop().time()
+        if self._clock_schedule.start_check(state, now):
             for command in list_clock_commands(state, time.time()):
                 controller.apply(command)
         self._write_priority.update(now, controller.has_more_decisions)

@@ -24,7 +24,8 @@ def send_definitions(
     definitions = {}
     for job in filter(None, map(state.jobs.get, job_names)):
         state.last_revision = job.revision = state.last_revision + 1
-        definitions[job.name] = _define_job(state, job)
+        definition = definitions[job.name] = _define_job(state, job)
+        job.is_training_revoked &= definition.has_unreadable_inputs
     blob_ids = [blob.id for definition in definitions.values() for blob in definition.blobs]
     send_message(state, state.active_cells, JobsChanged(definitions, deleted_tasks), blob_ids)
 

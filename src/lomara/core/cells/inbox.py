@@ -45,6 +45,7 @@ def apply_messages(
                 moves.deliver_site(context, message)
             case (
                 commands.EnrolBox()
+                | commands.RevokeTraining()
                 | commands.SetClusterVersion()
                 | commands.SetDraining()
                 | commands.SetRevoked()

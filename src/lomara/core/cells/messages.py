@@ -7,6 +7,7 @@ encoding would differ between replicas.
 from lomara.core.cells.state import Medians, Quota, Reopening, SiteMove
 from lomara.core.commands import (
     EnrolBox,
+    RevokeTraining,
     SetClusterVersion,
     SetDraining,
     SetRevoked,
@@ -212,6 +213,7 @@ class SiteExported(Tagged):
 Message = (
     RootSettings
     | ForwardedCommand
+    | RevokeTraining
     | SiteAssigned
     | SiteMoving
     | SiteExported

@@ -29,6 +29,11 @@ def send_message(
             peer.exports[blob_id] = peer.last_sequence
 
 
+def is_unacknowledged(state: ClusterState, cell: int, message: Message) -> bool:
+    """Whether the message is queued for `cell`, which may not have committed it."""
+    return cell in state.peers and _encoder.encode(message) in state.peers[cell].outbox
+
+
 def send_to_root(state: ClusterState, message: Message) -> None:
     send_message(state, [ROOT_CELL], message)
 

@@ -8,18 +8,21 @@ from lomara.core.blobs import add_remote_blob, get_blob
 from lomara.core.cells.messages import RoundPart
 from lomara.core.cells.outbox import send_to_root
 from lomara.core.cells.state import Reopening
+from lomara.core.compatibility import keeps_reopened_metrics
 from lomara.core.context import Context
 from lomara.core.jobs.demand import refresh_demand
 from lomara.core.jobs.members import count_member_boxes, get_member_minimum
+from lomara.core.rounds.metrics import add_metrics
 from lomara.core.rounds.reopening import (
     SumGroup,
     append_updates,
     find_empty_boxes,
     get_boxes,
+    has_remote_sums,
     rebuild_round,
 )
 from lomara.core.rounds.sealing import advance_round
-from lomara.core.state import ClusterState, Job, Mean, Round, SiteMeans
+from lomara.core.state import ClusterState, Job, Round, RoundMetrics
 from lomara.core.tasks.changes import apply_due_changes
 
 
@@ -54,45 +57,21 @@ def add_part(context: Context, cell: int, part: RoundPart) -> None:
         sealed = job.sealed_round
         if sealed is None or sealed.serial != part.serial or cell not in sealed.awaited_cells:
             continue
+        if part.sums and keeps_reopened_metrics(state) and not has_remote_sums(state, sealed):
+            sealed.own_metrics = RoundMetrics()
+            add_metrics(job, sealed.own_metrics, sealed)
         for blob in part.blobs:
             add_remote_blob(state, blob)
         sealed.duplicate_count += len(sealed.boxes & get_boxes(part.entries))
         append_updates(sealed, SumGroup(part.sums, part.entries, part.total_weight))
         sealed.min_box_count = max(sealed.min_box_count, part.min_box_count)
-        _add_metrics(job, sealed, part)
+        add_metrics(job, sealed, part)
         if part.entries:  # It sets the size of the round's patch.
             change = part.mean_patch_count - job.mean_patch_count
             job.mean_patch_count += change * len(part.entries) / len(sealed.entries)
         sealed.awaited_cells = tuple(other for other in sealed.awaited_cells if other != cell)
         if not sealed.awaited_cells:
             _check_minimum(context, job, sealed)
-
-
-def _add_metrics(job: Job, sealed: Round, part: RoundPart) -> None:
-    for name in job.tasks:
-        if name in part.metrics:
-            _add_means(sealed.metrics.setdefault(name, {}), part.metrics[name])
-        for site, added in part.site_metrics.get(name, {}).items():
-            # A site that has moved during the round is in two parts.
-            total = sealed.site_metrics.setdefault(name, {}).setdefault(site, SiteMeans({}))
-            total.report_count += added.report_count
-            _add_means(total.means, added.means)
-    if part.affinity_count and len(part.tasks) == len(job.tasks):
-        size = len(job.tasks)
-        totals = sealed.affinity_total or [[0.0] * size for _ in range(size)]
-        sealed.affinity_total = [
-            [total + value for total, value in zip(total_row, row, strict=True)]
-            for total_row, row in zip(totals, part.affinity_total, strict=True)
-        ]
-        sealed.affinity_count += part.affinity_count
-
-
-def _add_means(totals: dict[str, Mean], added: dict[str, Mean]) -> None:
-    for name, mean in added.items():
-        total = totals.setdefault(name, Mean())
-        total.total += mean.total
-        total.weight += mean.weight
-        total.non_finite_count += mean.non_finite_count
 
 
 def _check_minimum(context: Context, job: Job, sealed: Round) -> None:

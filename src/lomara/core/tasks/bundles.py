@@ -78,6 +78,11 @@ def _add_archive(state: ClusterState, archive: Blob) -> str:
 
 
 def check_never_run(state: ClusterState, tenant: str, digest: str) -> None:
+    """Also refuse a bundle that a task of this cell may still run."""
+    for name, task in state.tasks.items():
+        digests = [task.spec.bundle, *(item.changes.get("bundle") for item in task.pending_changes)]
+        if task.spec.tenant == tenant and digest in digests:
+            raise LomaraError("conflict", f"task {name!r} names bundle {digest}")
     for record in chain.from_iterable(state.task_records.values()):
         # A snapshot of format 2 may have a record without sites, of a task that was never leased.
         if record.sites and (record.spec.tenant, record.spec.bundle) == (tenant, digest):
@@ -89,10 +94,6 @@ def check_never_run(state: ClusterState, tenant: str, digest: str) -> None:
 def delete_bundle(context: Context, command: DeleteBundle) -> None:
     state, digest, tenant = context.state, command.digest, command.tenant
     bundle = get_tenant_bundle(state, tenant, digest)
-    for name, task in state.tasks.items():
-        digests = [task.spec.bundle, *(item.changes.get("bundle") for item in task.pending_changes)]
-        if task.spec.tenant == tenant and digest in digests:
-            raise LomaraError("conflict", f"task {name!r} names bundle {digest}")
     check_never_run(state, tenant, digest)
     bundle.tenants.remove(tenant)
     if bundle.tenants:

@@ -7,8 +7,9 @@ when the blobs return. See journal/task-recovery.md.
 from dataclasses import dataclass
 
 from lomara.core.blobs import release_blob, retain_blob
+from lomara.core.cells.outbox import send_message
 from lomara.core.cells.state import PendingSum, Reopening
-from lomara.core.commands import SetUnreadableBlobs
+from lomara.core.commands import RevokeTraining, SetUnreadableBlobs
 from lomara.core.context import Context
 from lomara.core.jobs.composition import mark_replaced_trunks, split_job
 from lomara.core.jobs.demand import get_latest_version, refresh_demand, refresh_evaluations
@@ -70,6 +71,23 @@ def find_model_version(state: ClusterState, task: Task) -> int | None:
     return next((item.number for item in versions if _is_readable(state, item.model_id)), None)
 
 
+def has_current_counts(state: ClusterState, job: Job) -> bool:
+    """Whether every other cell has listed its updates since it applied the job's definition."""
+    count = job.open_round.remote
+    return not state.active_cells or (count is not None and count.revision == job.revision)
+
+
+def revoke_training(context: Context, command: RevokeTraining) -> None:
+    """A stalled job gets no new lease, so the counts of its next revision list every receipt."""
+    state, job = context.state, context.state.jobs[command.job]
+    if state.is_root:
+        send_message(state, state.active_cells, command)
+        job.is_training_revoked = True
+        context.mark_job(job)
+    else:
+        revoke_lost_leases(context, job, is_rollback=True)
+
+
 def plan_recovery(state: ClusterState, task: Task) -> list[GroupRecovery]:
     """Return the groups into which the task's job is divided, or [] if it lacks nothing.
 
@@ -78,8 +96,7 @@ def plan_recovery(state: ClusterState, task: Task) -> list[GroupRecovery]:
     job, name = state.jobs[task.job], task.spec.name
     if not _has_lost_job_state(state, job):
         return []
-    count = job.open_round.remote
-    if state.active_cells and (count is None or count.revision != job.revision):
+    if not has_current_counts(state, job):
         raise LomaraError(
             "unavailable",
             f"not every cell has listed its pending updates of task {name!r} yet, so nothing was "

@@ -82,6 +82,10 @@ class CellLinks:
     def is_linked(self, peer: int) -> bool:
         return peer in self._links
 
+    def list_unlinked_cells(self) -> list[int]:
+        """In the root, return the cells that have had a site, and have no link now."""
+        return [cell for cell in self._state.active_cells if cell not in self._links]
+
     def get_positions(self) -> dict[int, int]:
         """Return the sequence of the last message to each peer."""
         return {cell: peer.last_sequence for cell, peer in self._state.peers.items()}

@@ -162,22 +162,30 @@ def _measure_supply(scheduler: Scheduler, job: JobState) -> JobSupply:
     return JobSupply(slot_count, supply.box_count, offering_count, job.lag_seconds)
 
 
-def _count_round(state: ClusterState, job: Job) -> RoundCount:
-    current, abort_seconds = job.open_round, job.spec.abort_seconds
-    count = RoundCount(
+def count_round_boxes(job: Job) -> RoundCount:
+    """Return only the counts that decide whether the open round has its minimum."""
+    current = job.open_round
+    empty_counts = {name: len(boxes) for name, boxes in current.empty_boxes.items() if boxes}
+    return RoundCount(
         revision=job.revision,
         box_count=len(current.boxes),
         min_box_count=current.min_box_count,
-        empty_counts=dict.fromkeys(current.scarce_members, 0),
+        empty_counts=dict.fromkeys(current.scarce_members, 0) | empty_counts,
+        sites=tuple(sorted(current.sites)),
+    )
+
+
+def _count_round(state: ClusterState, job: Job) -> RoundCount:
+    current, abort_seconds = job.open_round, job.spec.abort_seconds
+    count = replace(
+        count_round_boxes(job),
         refused_count=len(current.refused_boxes - current.boxes),
         held_count=job.started_lease_count - state.tasks[job.tasks[0]].running_count,
         delayed_seconds=current.delayed_seconds,
         expects_updates=any(is_update_expected(state, job, name) for name in job.leases),
         expects_last_updates=next(iterate_last_round_leases(state, job), None) is not None,
         awaits_shared_lease=must_await_shared_lease(state, job),
-        sites=tuple(sorted(current.sites)),
     )
-    count.empty_counts |= {name: len(boxes) for name, boxes in current.empty_boxes.items() if boxes}
     report_time = state.get_time_after(2 * REPORT_INTERVAL_SECONDS)
     is_abort_near = abort_seconds and report_time >= current.open_time + abort_seconds
     is_thin = current.box_count < job.spec.min_updates or current.empty_boxes

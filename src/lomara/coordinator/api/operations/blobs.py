@@ -186,6 +186,11 @@ def review_new_task(
     if spec.local_tensors and spec.max_versions == 0 and spec.state_from is None:
         warnings.append("without `state_from`, every box evaluates the initial local_tensors")
     warnings += describe_misplaced_keys(spec.config)
+    if cells := call.controller.cells.list_unlinked_cells():
+        warnings.append(
+            f"the task is pending in the cells {cells}, which have no link to the root. It "
+            "publishes no version until they return; see `lomara status`"
+        )
     warnings += advise_encoding(scheduler, spec, info, model_bytes, cluster)
     outlook = None
     if not has_unnamed_sites(call.state, spec):

@@ -4,6 +4,8 @@ from collections import Counter
 
 from lomara.coordinator.api.calls import Action, Call, Change, Query
 from lomara.coordinator.api.operations.sites import get_rules, has_site_joined
+from lomara.core.cells.messages import SiteAssigned
+from lomara.core.cells.outbox import is_unacknowledged
 from lomara.core.commands import AssignSite, Command
 from lomara.core.state import ClusterState
 from lomara.protocol.cell_api import SiteCell, SiteCellRequest
@@ -30,8 +32,11 @@ def assign_new_site(state: ClusterState, site: str) -> list[Command]:
 def get_site_cell(call: Call) -> SiteCell:
     get_rules(call)
     state, site = call.state, call.parameters["site"]
-    move = state.site_moves.get(site)
-    return SiteCell(site, state.get_site_cell(site), move.target if move else None)
+    cell = state.get_site_cell(site)
+    if move := state.site_moves.get(site):
+        return SiteCell(site, cell, move.target)
+    is_pending = is_unacknowledged(state, cell, SiteAssigned(site, cell))
+    return SiteCell(site, cell, cell if is_pending else None)
 
 
 def set_site_cell(call: Call) -> Change:

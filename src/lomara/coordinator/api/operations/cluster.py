@@ -227,7 +227,7 @@ def confirm_access(call: Call) -> api.Empty:
 
 
 def expire_inventories(call: Call) -> api.Empty:
-    """In another cell, before the root drains a node."""
+    """In another cell, once it has committed the drain of a node."""
     call.controller.inventories.expire_inventories()
     return api.Empty()
 

@@ -2,7 +2,8 @@
 
 from lomara.coordinator.api.access import can_access_tenant
 from lomara.coordinator.api.calls import Action, Call, Change, Query
-from lomara.core.commands import RecoverTask
+from lomara.core.commands import Command, RecoverTask, RevokeTraining
+from lomara.core.compatibility import prepares_rollback
 from lomara.core.jobs.demand import get_latest_version
 from lomara.core.jobs.inputs import UPLOADED_KINDS, find_unreadable_inputs, list_pending_rounds
 from lomara.core.state import ClusterState, Job, Task
@@ -11,6 +12,7 @@ from lomara.core.tasks.recovery import (
     GroupRecovery,
     find_lost_histories,
     find_model_version,
+    has_current_counts,
     plan_recovery,
 )
 from lomara.core.tasks.retention import find_best_version
@@ -117,6 +119,12 @@ def preview_recovery(call: Call) -> TaskRecovery:
             f"no task can continue with {node_count} live aggregator nodes; first start or "
             f"replace nodes until there are {state.copy_count}",
         )
+    if cells := call.controller.cells.list_unlinked_cells():
+        raise LomaraError(
+            "unavailable",
+            f"the cells {cells} have no link to the root, so their pending updates of task "
+            f"{name!r} are unknown, and nothing was changed; see `lomara status`",
+        )
     groups, latest = plan_recovery(state, task), get_latest_version(state, job)
     if groups and not all(can_access_tenant(call.identity, tenant) for tenant in job.tenants):
         raise LomaraError(
@@ -155,6 +163,25 @@ def preview_recovery(call: Call) -> TaskRecovery:
     return TaskRecovery(name, losses, [warning for warning in warnings if warning])
 
 
+def _prepare_rollback(state: ClusterState, task: Task) -> Change | None:
+    """Return None if the recovery discards no receipt that another cell may yet issue."""
+    job = state.jobs[task.job]
+    if job.is_training_revoked or not state.active_cells:
+        return None
+    if not any(group.is_rollback for group in plan_recovery(state, task)):
+        return None
+    if prepares_rollback(state):
+        commands: list[Command] = [RevokeTraining(job.name)]
+        return Change(commands, task.spec.name, is_prepared=lambda: has_current_counts(state, job))
+    if job.open_round.remote and job.open_round.remote.expects_updates:
+        raise LomaraError(
+            "unavailable",
+            f"other cells may still acknowledge updates of task {task.spec.name!r}, so nothing was "
+            "changed; repeat the command once its leases have ended",
+        )
+    return None
+
+
 def recover_task(call: Call) -> Change:
     recovery = preview_recovery(call)
     name = recovery.task
@@ -166,6 +193,8 @@ def recover_task(call: Call) -> Change:
         )
     if not recovery.losses:
         return Change([], name, "nothing was lost", recovery, is_response_stored=True)
+    if preparation := _prepare_rollback(call.state, call.get_task()):
+        return preparation
     detail = "; ".join(
         f"task={loss.task} model_version={loss.model_version} "
         f"lost_version_count={len(loss.lost_versions)} lost_update_count={len(loss.lost_leases)} "

@@ -23,6 +23,7 @@ from lomara.coordinator.cells.task_counts import (
     add_task_counts,
     iterate_total_loads,
     list_task_counts,
+    recount_open_round,
 )
 from lomara.core.commands import ChangeTask, SetWeight, SplitJob, TaskAction, UpdateTask
 from lomara.core.evaluations.panels import count_panel_boxes
@@ -141,8 +142,8 @@ def _summarize_model(task: Task, job: Job) -> api.ModelSummary:
 
 def get_task(call: Call) -> api.TaskDetail:
     task = call.get_task()
-    job = call.state.jobs[task.job]
-    counts = add_task_counts(list_task_counts(call, task))
+    cells = list_task_counts(call, task)
+    job, counts = recount_open_round(call, task, cells), add_task_counts(cells)
     return api.TaskDetail(
         **asdict(_summarize_task(call, task, counts.load)),
         cluster_time=call.state.time,
