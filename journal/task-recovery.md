@@ -34,6 +34,6 @@ No rule can tell a lost disk from one that is switched off, so the cluster only 
 - A job's models are usually stored on the same nodes. When three of six unlabelled nodes were killed under 24 tasks, 8 stalled
   within 16 s, and the 7 of them without their latest model fell back from version 6 or 7 to version 0. Rotating the second
   copy would keep a recent version, but a large model's copy goes to the fastest peer. That trade-off is not measured.
-- Running means cannot be divided by sum, so the training metrics of the kept updates are dropped.
+- Running means cannot be divided by sum, so a round that loses a sum drops the training metrics of its kept updates.
 - With fewer than f+1 live nodes, stopped nodes add nothing to the set, and the command is refused. Otherwise each start of the
   cluster would log every blob ID.
