@@ -31,7 +31,7 @@ def test_versions_are_undecided_until_they_are_evaluated():
 )
 def test_pull_of_a_provisional_best_version_warns(caplog, version, numbers, is_expected):
     client = Mock()
-    client.get_task.return_value.undecided_versions = numbers
+    client._get_root_task.return_value.undecided_versions = numbers
     Client.pull_model(client, "task", version)
 
     assert ("versions [2, 3] may be better" in caplog.text) == is_expected

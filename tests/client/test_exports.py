@@ -18,7 +18,7 @@ def export_task(output_directory, task_id, metric):
     version = VersionInfo("study", 1, "", 1, True, 1, 5.0, 5.0, "", "", {metric: 1.0}, {}, 0)
     version.publish_wall_time = WALL_TIME
     client = Client.__new__(Client)
-    client.get_task = lambda _: SimpleNamespace(id=task_id)
+    client._get_root_task = lambda _: SimpleNamespace(id=task_id)
     client.list_versions = lambda _: [version]
     client.get_status = lambda: SimpleNamespace(time_scale=1.0, cluster_time=6.0)
     client.export_tensorboard("study", output_directory)
