@@ -44,12 +44,13 @@ Real processes, with three agents, `min_sum_size = 2` and rounds of 20 s. The ga
 On a loaded machine, a box that was killed or paused just before its sum delayed the others' receipts by 4.3 s, where release 0.5.0 took 0.3 s and counted that box. Such a delay can make a round's last sum stale.
 A box that restarted within 8 s still entered its sum. Current agents also trained behind a gateway and a cluster of 0.5.0.
 
-Seeded runs use the production gateway, ledgers and confirmation, with faults just after a sum has left: `POOLED=1 python -m deterministic.gateway_cluster 0 N`. The earlier code sent overlapping sums in 10 of seeds 0 to 39.
+Seeded runs use the production gateway, ledgers and confirmation, with faults just after a sum has left: `POOLED=1 python -m deterministic.gateway_cluster 0 N`. The earlier code sent overlapping sums in 10 of seeds 0 to 39, and the new code in none of seeds 0 to 119.
 
 ## What went wrong
 
 - The seeded runs' check of overlapping sums could not fail by itself: the gateway caught its `AssertionError` and sent the sum again. My first run on the old code showed 8 stalls in 120 seeds and no overlap, and I took them for 13.10. The three that I traced were overlaps.
 - My first version waited a minute for the absent member of a restored group, which already had its rejection from another worker (1 of 120 seeds). The leader now excludes it first.
+- After a split, two members of a repetition held the merged model and the third a group's, so each waited for the others (1 of 120 seeds). The leader now revokes such leases at the end of the round.
 
 ## Rounded updates
 

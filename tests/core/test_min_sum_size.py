@@ -209,3 +209,26 @@ def test_extension_does_not_lengthen_the_wait_for_an_offline_gateway(cluster_ver
     site.report(link.BoxSent(Resolve(lease_id)))
 
     assert lease.decision == decision
+
+
+@pytest.mark.parametrize("is_split_first", [False, True])
+def test_split_revokes_an_incomplete_repetition_of_the_merged_model(is_split_first):
+    """The missing box can train only a group's model, so its partners must train that too."""
+    site = Site(2, "abc")
+    for name in "xy":
+        site.submit(name, **FAMILY, min_updates=3)
+    site.compose("x")
+    leases = [site.grant(box, "x") for box in "ab"]
+    for lease in leases:
+        send_release(site, lease, "uploaded")
+    steps = [
+        lambda: site.report(link.SumIncomplete(leases, ("c",))),
+        lambda: site.apply(commands.SplitJob([["x"], ["y"]])),
+    ]
+
+    for step in steps[:: -1 if is_split_first else 1]:
+        step()
+
+    site.advance(site.get_job("x").spec.round_seconds + 1)
+
+    assert not site.get_job("x").leases and not site.get_job("y").leases

@@ -26,7 +26,8 @@ def iterate_shared_leases(state: ClusterState, job: Job) -> Iterator[Lease]:
 def revoke_leases_without_partners(context: Context, job: Job) -> None:
     """Revoke the inherited leases of each site that has fewer of them than its min_sum_size.
 
-    No further lease of their model is granted, so their gateway could never send their sum.
+    No further lease of their model is granted, so their gateway could never send their sum. Nor
+    could it complete the repetition of a sum that lacks some boxes.
     """
     state = context.state
     groups: defaultdict[tuple[str, str], list[Lease]] = defaultdict(list)  # By site and model.
@@ -36,7 +37,11 @@ def revoke_leases_without_partners(context: Context, job: Job) -> None:
             break
         if lease.train and lease.decision == "open":
             groups[state.boxes[box_name].site, lease.model_id].append(lease)
-    for (site, _), leases in groups.items():
+    for (site, _), group in groups.items():
+        leases = [lease for lease in group if not lease.missing_boxes]
+        for lease in group:
+            if lease.missing_boxes:
+                revoke_lease(context, lease)
         if len(leases) < state.gateway_sites.get(site, 1) and not any(x.sum_id for x in leases):
             for lease in leases:
                 revoke_lease(context, lease)
