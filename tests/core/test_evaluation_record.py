@@ -314,3 +314,12 @@ def test_member_that_fails_and_then_stays_offline_owes_nothing():
     scenario.advance(MEMBER_TIMEOUT_SECONDS)
 
     assert get_outcome(scenario) == (1, [], False)
+
+
+def test_box_that_has_rows_again_also_evaluates_the_best_version():
+    scenario = PanelScenario("a0 b0", [5, 4], evaluation_box_count=2)
+    scenario.overrides = {("b0", 1): 50}
+    send_release(scenario, grant_evaluation(scenario, "b0"), "failed", "evaluate.no_samples")
+    scenario.publish_versions(1)
+
+    assert get_outcome(scenario) == (0, [], False)

@@ -209,6 +209,7 @@ def add_results(
         if revision == task.panel.revision:
             version.results |= committed.results
         return
+    _forget_empty_results(task, version, committed.results)
     if revision != task.panel.revision and task.spec.max_versions != 0:
         # Another cell committed it before it learned of a change. No mean mixes two revisions.
         is_published &= not version.evaluation_count
@@ -230,6 +231,14 @@ def add_results(
     if is_published and task.spec.max_versions == 0 and has_evaluation_record(state):
         _omit_partial_means(task, version, revision)
     task.panel.has_changed = True
+
+
+def _forget_empty_results(task: Task, version: Version, box_names: Collection[str]) -> None:
+    """These boxes have rows again, so the open versions are owed their results."""
+    for other in filter(None, (version, *map(task.find_version, task.open_evaluations))):
+        for name in box_names:
+            if (result := other.results.get(name)) and is_empty_result(result):
+                del other.results[name]
 
 
 def _omit_partial_means(task: Task, version: Version, revision: int) -> None:

@@ -82,6 +82,8 @@ def _update_rankings(task: Task, retained: list[Version]) -> None:
     if present != record.ranking:
         record.ranking, task.panel.candidate_numbers, task.panel.has_changed = present, [], True
         standings = {ranking: x for ranking, x in standings.items() if ranking != present}
+    if present is None:
+        record.skipped_numbers = []
     record.standings = [
         standings.get(ranking) or _create_standing(task, retained, ranking)
         for ranking in list_rankings(task)
