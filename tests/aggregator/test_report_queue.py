@@ -124,3 +124,15 @@ async def test_box_with_too_many_unsent_bytes_is_refused_until_they_are_sent():
     worker.check_queue_space("other")
     await worker.commit_frames()
     worker.check_queue_space("box")
+
+
+async def test_leaders_pause_delays_only_deferred_reports():
+    worker = RecordingLink()
+    worker._record_commit(link.OrderFrame("session", 0.0, 0, [], pause_seconds=1000.0))
+    worker.send_report(evaluation := create_evaluation("box:1"))
+    worker.send_report(release := link.BoxSent(Release("other:1", "uploaded")))
+    await worker.send_available_frames()
+    assert [frame.reports for frame in worker.frames] == [[release]]
+
+    assert await worker.commit_frames() == [release, evaluation]
+    assert [frame.deferred_bytes // len(VALUES) for frame in worker.frames] == [0, 9]

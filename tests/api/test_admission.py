@@ -10,6 +10,7 @@ from lomara.consensus.log import LeadershipLost
 from lomara.coordinator.replication import admission
 from lomara.coordinator.replication import term as term_module
 from lomara.coordinator.replication.admission import Flow, Priority
+from lomara.coordinator.replication.deferral_pacing import DeferralPacer
 from lomara.coordinator.replication.term import BATCH_BYTES, BATCH_CPU_SECONDS, Term
 from lomara.core.state import ClusterState
 from lomara.leadership.controller import Controller
@@ -179,3 +180,17 @@ async def test_read_that_has_waited_too_long_is_refused_unless_it_has_started(mo
     )
     results = await leader.run_until_done(calls)
     assert [x and x.code for x in results] == ["overloaded", None, None]
+
+
+@pytest.mark.parametrize(
+    ("append_seconds", "deferred_bytes", "expected_fraction"),
+    [(0.1, BATCH_BYTES, 1.0), (0.3, BATCH_BYTES, 0.5), (1.0, BATCH_BYTES, 0.3), (1.0, 1000, 1.0)],
+)
+def test_deferred_reports_leave_a_narrow_link_idle(
+    append_seconds, deferred_bytes, expected_fraction
+):
+    pacer, now = DeferralPacer(), 0.0
+    for _ in range(100):
+        pause_seconds = pacer.record_append(now, now + append_seconds, deferred_bytes, BATCH_BYTES)
+        now += append_seconds + pause_seconds
+    assert 100 * append_seconds / now == pytest.approx(expected_fraction, abs=0.01)

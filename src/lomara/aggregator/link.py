@@ -86,6 +86,7 @@ class LeaderLink(LinkDialer):
         self._frame_real_time = time.monotonic()
         self._queue = ReportQueue()
         self._uncommitted: deque[_SentFrame] = deque()
+        self._pause_end_time = 0.0  # Monotonic. Until then, no deferred report is sent.
         self._backlog_count = 0
         self._sequence = 0
         self._has_output = asyncio.Event()
@@ -117,6 +118,8 @@ class LeaderLink(LinkDialer):
         self._queue.check_space(box)
 
     def _get_deferred_budget(self) -> int:
+        if time.monotonic() < self._pause_end_time:
+            return 0
         return MAX_UNCOMMITTED_DEFERRED_BYTES - sum(x.deferred_bytes for x in self._uncommitted)
 
     def _has_reports(self) -> bool:
@@ -174,6 +177,7 @@ class LeaderLink(LinkDialer):
     def _record_commit(self, frame: OrderFrame) -> None:
         self._frame_cluster_time, self.frame_wall_time = frame.time, frame.wall_time
         self._frame_real_time = time.monotonic()
+        self._pause_end_time = self._frame_real_time + frame.pause_seconds
         self._record_frame()
         while self._uncommitted and self._uncommitted[0].sequence <= frame.committed_sequence:
             sent = self._uncommitted.popleft()
@@ -220,20 +224,20 @@ class LeaderLink(LinkDialer):
         self._has_output.clear()
         timer.cancel()
 
-    def _encode_frame(self, reports: list[Any]) -> bytes:
+    def _encode_frame(self, reports: list[Any], deferred_bytes: int = 0) -> bytes:
         """`reports` are already encoded."""
         # A large backlog can wait in the leader, which would lengthen the round trip.
         order_time = (
             self._frame_cluster_time if self._backlog_count < MAX_REPORTS_PER_FRAME else None
         )
         credits = self._listener.get_credits()
-        return _encode(ReportFrame(self._sequence, reports, credits, order_time))
+        return _encode(ReportFrame(self._sequence, reports, credits, order_time, deferred_bytes))
 
     def _create_frame(self) -> bytes:
         reports, deferred_bytes = self._queue.take_reports(self._get_deferred_budget())
         if not reports:
             return self._encode_frame([])
         self._sequence += 1
-        encoded = self._encode_frame(reports)
+        encoded = self._encode_frame(reports, deferred_bytes)
         self._uncommitted.append(_SentFrame(self._sequence, len(reports), deferred_bytes, encoded))
         return encoded

@@ -712,6 +712,7 @@ class ReportFrame(Record):
     reports: list[Report]
     credits: Credits | None = None  # Not logged: a new leader hears them in the first frame.
     order_time: float | None = None  # The `time` of the last OrderFrame, for the round trip.
+    deferred_bytes: int = 0  # Of the reports that pause_seconds would have delayed.
 
 
 class OrderFrame(Record):
@@ -729,3 +730,4 @@ class OrderFrame(Record):
     interval: float = 0.0  # Real seconds for which the worker collects reports after a frame.
     # False: it has only a Hint, and does not show that its leader has a quorum.
     is_committed: bool = True
+    pause_seconds: float = 0.0  # Real seconds for which the worker sends no deferred report.

@@ -136,6 +136,7 @@ async def _receive_frames(
         await term.wait_for_worker_capacity(name, len(message.data))
         check_peer()
         frame = _frame_decoder.decode(message.data)
+        term.deferred_bytes += min(max(0, frame.deferred_bytes), len(message.data))
         if rights:
             frame = rights.filter_frame(frame)
         receive = partial(Controller.receive, worker_name=name, session=session, frame=frame)

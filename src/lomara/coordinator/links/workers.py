@@ -28,6 +28,7 @@ class WorkerLink(FrameSender):
         orders: list[Order],
         interval: float,
         wall_time: float | None = None,
+        pause_seconds: float = 0.0,
     ) -> None:
         """Call after every commit. Orders within `interval` of a frame wait for a later call."""
         self.add_orders(orders)
@@ -40,6 +41,7 @@ class WorkerLink(FrameSender):
             frame = OrderFrame(
                 self.session, cluster_time, committed_sequence, self._orders, wall_time, interval
             )
+            frame.pause_seconds = pause_seconds
             self.send_frame(_encoder.encode(frame))
             self._orders = []
 

@@ -13,6 +13,7 @@ from lomara.consensus.log import RECOVERY_EPOCH_INCREMENT, LeadershipLost, Repli
 from lomara.coordinator.links.sender import FrameSender
 from lomara.coordinator.links.workers import WorkerLink
 from lomara.coordinator.replication.admission import AdmissionQueue, Flow, Priority
+from lomara.coordinator.replication.deferral_pacing import DeferralPacer
 from lomara.coordinator.replication.snapshots import SnapshotWriter
 from lomara.coordinator.replication.write_priority import WritePriority
 from lomara.coordinator.site_hours import ClockSchedule, list_clock_commands
@@ -74,6 +75,8 @@ class Term:
         self._commit_waiters: list[asyncio.Future[bool]] = []
         self._write_priority = WritePriority()
         self._admission = AdmissionQueue()
+        self._deferral_pacer = DeferralPacer()
+        self.deferred_bytes = 0  # The sum of ReportFrame.deferred_bytes in the open batch.
         self._batch_bytes = 0  # Of the frames and requests that the open batch has admitted.
         self._batch_cpu_time = time.thread_time()
         self._batch_plan_seconds = 0.0  # The CPU time of the open batch's planning steps.
@@ -339,20 +342,26 @@ class Term:
         snapshot = self._snapshots.encode_if_due(controller, is_leader=True)
         batch = encode_batch(commands, state.cluster_version)
         self._batch_cpu_time, self._batch_plan_seconds = time.thread_time(), 0.0
-        self._batch_bytes = 0
+        deferred_bytes, self.deferred_bytes, self._batch_bytes = self.deferred_bytes, 0, 0
         workers = state.workers.values()
         box_count = sum(len(worker.boxes) for worker in workers)
         frame_interval = get_frame_interval(len(workers), box_count, self.timing)
         self._batch_interval = min(frame_interval, self.timing.heartbeat_seconds)
         controller.preparer.is_enabled = not frame_interval  # Each hint is a further frame.
         self._urgent_wakeup.clear()
-        wall_time = time.time()
+        get_time, wall_time = asyncio.get_running_loop().time, time.time()
+        start_time = get_time()
 
         await self._append_while_planning(epoch, index, batch)
 
+        pause_seconds = self._deferral_pacer.record_append(
+            start_time, get_time(), deferred_bytes, len(batch)
+        )
         interval = FRAME_INTERVAL_TOLERANCE * frame_interval
         for link, committed_sequence, link_orders in deliveries:
-            link.send_orders(batch_time, committed_sequence, link_orders, interval, wall_time)
+            link.send_orders(
+                batch_time, committed_sequence, link_orders, interval, wall_time, pause_seconds
+            )
         for cell_link, frame in cell_frames:
             cell_link.send_frame(frame)
         _resolve_waiters(self._commit_waiters[:waiter_count], True)
