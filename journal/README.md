@@ -26,6 +26,7 @@ A file describes the commit that it names, and [the docs](../docs/architecture.m
 - [Cells as processes](cell-processes.md)
 - [The national workload at full size](national.md)
 - [Credits](credits.md)
+- [Admission, and a slow leader](admission.md)
 - [Headroom on separate machines](headroom.md)
 - [Scale](scale.md)
 - [Figures from before compression and cells](figures-9d0441e.md)

@@ -169,17 +169,29 @@ async def test_full_queue_refuses_only_its_own_flow(monkeypatch, unlimited_read_
 
 
 async def test_read_that_has_waited_too_long_is_refused_unless_it_has_started(monkeypatch):
-    monkeypatch.setattr(admission, "MAX_READ_WAIT_SECONDS", -1.0)
+    monkeypatch.setattr(admission, "MAX_READ_WAIT_SECONDS", 0.0)
     leader = SaturatedLeader(monkeypatch)
     await leader.serve("link", FRAMES_PER_BATCH)
-    calls = asyncio.gather(
-        leader.serve("lab", 1, Priority.READS),
+    others = asyncio.gather(
         leader.serve("lab", 1, Priority.COMMANDS),
         leader.term.wait_for_capacity(Flow(Priority.READS, "lab"), is_started=True),
-        return_exceptions=True,
     )
-    results = await leader.run_until_done(calls)
-    assert [x and x.code for x in results] == ["overloaded", None, None]
+    with pytest.raises(LomaraError, match="behind other reads of lab") as refusal:
+        await leader.serve("lab", 1, Priority.READS)
+    assert refusal.value.code == "overloaded"
+    await leader.run_until_done(others)
+
+
+async def test_reads_alone_fill_only_a_part_of_a_batch(monkeypatch, unlimited_read_wait):
+    leader = SaturatedLeader(monkeypatch)
+
+    async def read_once():
+        await leader.term.wait_for_capacity(Flow(Priority.READS, "lab"))
+        with leader.term.measure_read():
+            leader.served.append("lab")
+
+    await leader.run_until_done(asyncio.gather(*(read_once() for _ in range(20))))
+    assert max(leader.batch_sizes) == 1
 
 
 @pytest.mark.parametrize(

@@ -66,6 +66,11 @@ _READ_CLOCK_OPERATION = "read_clock"
 _ADVISORY_QUERIES = frozenset({"list_storage_targets"})
 # Cheap steps of actions and readiness checks, which must not wait behind their tenant's reads.
 _COMMAND_QUERIES = frozenset({"confirm_access", *_ADVISORY_QUERIES})
+# A busy leader may take seconds for their steps, and a second attempt would only start again.
+_LONG_QUERIES = frozenset(
+    {"list_tasks", "list_results", "list_recent_versions", "list_site_tasks"}
+    | {"get_arrays", "get_usage"}
+)
 
 logger = logging.getLogger(__name__)
 
@@ -208,7 +213,11 @@ class LeaderForwarder:
 
     async def _forward_call(self, leader: str, envelope: Envelope) -> bytes | None:
         body = msgspec.msgpack.encode(envelope)
-        attempt = asyncio.create_task(self.post_to_coordinator(leader, FORWARDING_PATH, body))
+        is_long = envelope.operation in _LONG_QUERIES
+        seconds = self._node.timing.forwarding_timeout_seconds if is_long else None
+        attempt = asyncio.create_task(
+            self.post_to_coordinator(leader, FORWARDING_PATH, body, seconds)
+        )
         try:
             # A paused leader keeps its connections open, so only the election reveals its failure.
             while not attempt.done():
@@ -290,7 +299,8 @@ class LeaderForwarder:
         term = self._driver.get_term()
         try:
             builder = DeferringBuilder()
-            response = query(dataclasses.replace(self._create_call(envelope), builder=builder))
+            with term.measure_read():
+                response = query(dataclasses.replace(self._create_call(envelope), builder=builder))
             steps = takewhile(lambda _: term.is_active, builder)
             await self.pacer.run_steps(create_flow(Priority.READS, envelope.identity), steps)
             # Encoding at once keeps later, uncommitted changes out of the response.

@@ -1,6 +1,7 @@
 """Divides large reads and transfers into steps, between which the event loop serves the log."""
 
 import asyncio
+import contextlib
 import time
 from collections.abc import Iterable
 from weakref import WeakValueDictionary
@@ -40,14 +41,15 @@ class LoopPacer:
             await self.wait_for_turn(flow)
 
     async def run_steps(self, flow: Flow, items: Iterable[object]) -> None:
-        """Exhaust `items`. The first step starts at once.
+        """Exhaust `items`. The first step starts at once, unless the flow has a read in progress.
 
         A flow continues one read at a time, which bounds the memory of partial answers.
         """
         iterator = iter(items)
-        if _run_step(iterator):
-            return
         lock = self._flow_locks.setdefault(flow, asyncio.Lock())
+        # A step of 0 seconds has one item, so a read without items never waits.
+        if self._run_step(iterator, 0.0 if lock.locked() else STEP_SECONDS):
+            return
         try:
             async with asyncio.timeout(MAX_READ_WAIT_SECONDS):
                 await lock.acquire()
@@ -55,7 +57,7 @@ class LoopPacer:
             raise create_read_timeout_error(flow) from None
         try:
             await self.wait_for_turn(flow)
-            while not _run_step(iterator):
+            while not self._run_step(iterator, STEP_SECONDS):
                 await self.wait_for_turn(flow)
         finally:
             lock.release()
@@ -67,8 +69,8 @@ class LoopPacer:
         if self._driver.is_leader:
             await self._driver.get_term().wait_for_capacity(flow, is_started=is_started)
 
-
-def _run_step(items: Iterable[object]) -> bool:
-    """Advance the iterator for STEP_SECONDS, and return whether it is exhausted."""
-    end_time = time.perf_counter() + STEP_SECONDS
-    return all(time.perf_counter() < end_time for _ in items)
+    def _run_step(self, items: Iterable[object], seconds: float) -> bool:
+        """Advance the iterator for `seconds`, and return whether it is exhausted."""
+        driver, end_time = self._driver, time.perf_counter() + seconds
+        with driver.get_term().measure_read() if driver.is_leader else contextlib.nullcontext():
+            return all(time.perf_counter() < end_time for _ in items)

@@ -27,14 +27,13 @@ class Priority(Enum):
     TRANSFERS = 1
 
 
+_PRIORITIES = tuple(Priority)
+_PRIORITIES_WITHOUT_READS = tuple(x for x in Priority if x is not Priority.READS)
+
+
 class Flow(NamedTuple):
     priority: Priority
     name: str  # Of a link, a tenant, a site or a user.
-
-
-class _Waiter(NamedTuple):
-    future: asyncio.Future[None]
-    deadline: float | None
 
 
 class _FlowQueue:
@@ -42,7 +41,7 @@ class _FlowQueue:
 
     def __init__(self) -> None:
         self.tag = 0.0  # Among the priorities.
-        self.waiters: dict[str, deque[_Waiter]] = {}
+        self.waiters: dict[str, deque[asyncio.Future[None]]] = {}
         self.heap: list[tuple[float, int, str]] = []  # Each key of `waiters` that is not running.
         self.flow_tags: dict[str, float] = {}
         self.virtual_time = 0.0
@@ -56,7 +55,9 @@ class AdmissionQueue:
         self._virtual_time = 0.0
         self._sequence = itertools.count()
         self._running_flow: Flow | None = None
-        self.waiter_count = 0
+
+    def has_waiters(self, *, includes_reads: bool = True) -> bool:
+        return any(self._queues[x].waiters for x in _list_priorities(includes_reads))
 
     def add_waiter(self, flow: Flow, is_started: bool = False) -> asyncio.Future[None]:
         """Work that is_started precedes the rest of its flow, and is never refused."""
@@ -66,20 +67,20 @@ class AdmissionQueue:
             self._push_flow(queue, flow.name)
         waiters, future = queue.waiters[flow.name], loop.create_future()
         if is_started:
-            waiters.appendleft(_Waiter(future, None))
+            waiters.appendleft(future)
         elif len(waiters) >= MAX_WAITER_COUNT:
             message = f"{len(waiters)} requests of {flow.name} are waiting for the leader"
             raise LomaraError("overloaded", message)
         else:
-            is_read = flow.priority is Priority.READS
-            deadline = loop.time() + MAX_READ_WAIT_SECONDS if is_read else None
-            waiters.append(_Waiter(future, deadline))
-        self.waiter_count += 1
+            waiters.append(future)
+            if flow.priority is Priority.READS:
+                timer = loop.call_later(MAX_READ_WAIT_SECONDS, _refuse_read, future, flow)
+                future.add_done_callback(lambda _: timer.cancel())
         return future
 
-    def resume_next(self) -> bool:
+    def resume_next(self, *, includes_reads: bool) -> bool:
         """Resolve the future of the next waiter, or return False if there is none."""
-        while priorities := [key for key, queue in self._queues.items() if queue.heap]:
+        while priorities := [x for x in _list_priorities(includes_reads) if self._queues[x].heap]:
             priority = min(priorities, key=lambda x: max(self._queues[x].tag, self._virtual_time))
             queue = self._queues[priority]
             queue.tag = self._virtual_time = max(queue.tag, self._virtual_time)
@@ -90,7 +91,8 @@ class AdmissionQueue:
                 return True
             del queue.waiters[name]
         for queue in self._queues.values():
-            queue.flow_tags.clear()
+            if not queue.waiters:
+                queue.flow_tags.clear()
         return False
 
     def finish_work(self, cost: float) -> None:
@@ -108,7 +110,7 @@ class AdmissionQueue:
     def resume_all(self) -> None:
         """Call when the term has ended."""
         for queue in self._queues.values():
-            for future, _ in itertools.chain.from_iterable(queue.waiters.values()):
+            for future in itertools.chain.from_iterable(queue.waiters.values()):
                 if not future.done():
                     future.set_result(None)
 
@@ -117,18 +119,22 @@ class AdmissionQueue:
         heapq.heappush(queue.heap, (tag, next(self._sequence), name))
 
     def _resume_waiter(self, flow: Flow) -> bool:
-        """Resume the flow's first waiter that is neither cancelled nor past its deadline."""
+        """Resume the flow's first waiter that is neither cancelled nor refused."""
         waiters = self._queues[flow.priority].waiters[flow.name]
         while waiters:
-            future, deadline = waiters.popleft()
-            self.waiter_count -= 1
-            if future.done():
-                continue
-            if deadline is None or asyncio.get_running_loop().time() <= deadline:
+            if not (future := waiters.popleft()).done():
                 future.set_result(None)
                 return True
-            future.set_exception(create_read_timeout_error(flow))
         return False
+
+
+def _list_priorities(includes_reads: bool) -> tuple[Priority, ...]:
+    return _PRIORITIES if includes_reads else _PRIORITIES_WITHOUT_READS
+
+
+def _refuse_read(future: asyncio.Future[None], flow: Flow) -> None:
+    if not future.done():
+        future.set_exception(create_read_timeout_error(flow))
 
 
 def create_read_timeout_error(flow: Flow) -> LomaraError:

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import logging
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from functools import cache
 from typing import TypeVar
 
@@ -39,7 +39,9 @@ MAX_CLOCK_STEPS_PER_BATCH = 4
 ONE_CLOCK_STEP_JOB_COUNT = 200
 # Reports and requests get this much CPU time per batch, so that a burst never delays the heartbeat.
 BATCH_CPU_SECONDS = 0.08
-# Likewise their bytes, which etcd replicates to two members in 0.1 s at 100 Mbit/s.
+# Of that time. Reads would otherwise fill every batch, and delay each grant and receipt.
+BATCH_READ_SECONDS = 0.02
+# Of a batch's reports and requests. At 100 Mbit/s, etcd sends them to two members in 0.1 s.
 BATCH_BYTES = 512 * 1024
 # The real seconds of a planning step, and of the pause for I/O before the next.
 PLAN_STEP_SECONDS = 0.02
@@ -75,6 +77,7 @@ class Term:
         self._commit_waiters: list[asyncio.Future[bool]] = []
         self._write_priority = WritePriority()
         self._admission = AdmissionQueue()
+        self._batch_read_seconds = 0.0
         self._deferral_pacer = DeferralPacer()
         self.deferred_bytes = 0  # The sum of ReportFrame.deferred_bytes in the open batch.
         self._batch_bytes = 0  # Of the frames and requests that the open batch has admitted.
@@ -98,20 +101,41 @@ class Term:
         The caller does its work before it awaits anything else, and logs about byte_count bytes.
         Raise `overloaded` if the flow's queue is too long, unless the work is_started.
         """
-        if self.is_active and (self._admission.waiter_count or self._is_batch_full()):
+        is_read = flow.priority is Priority.READS
+        if self.is_active and (
+            self._admission.has_waiters(includes_reads=is_read)
+            or self._is_batch_full()
+            or (is_read and not self._admits_reads())
+        ):
             waiter = self._admission.add_waiter(flow, is_started)
             self._request_batch()
             await waiter
         self._batch_bytes += byte_count
 
+    @contextlib.contextmanager
+    def measure_read(self) -> Iterator[None]:
+        """Enclose each step of a read."""
+        start_cpu_time = time.thread_time()
+        try:
+            yield
+        finally:
+            self._batch_read_seconds += time.thread_time() - start_cpu_time
+
+    def _admits_reads(self) -> bool:
+        return self._batch_read_seconds < BATCH_READ_SECONDS
+
     async def _admit_waiters(self) -> None:
         """Resume callers one by one, with no planning step between them to starve them."""
-        while not self._is_batch_full() and self._admission.resume_next():
+        while not self._is_batch_full() and self._admission.resume_next(
+            includes_reads=self._admits_reads()
+        ):
             start_cpu_time, start_bytes = time.thread_time(), self._batch_bytes
             await asyncio.sleep(0)
             cpu_fraction = (time.thread_time() - start_cpu_time) / BATCH_CPU_SECONDS
             byte_fraction = (self._batch_bytes - start_bytes) / BATCH_BYTES
             self._admission.finish_work(max(cpu_fraction, byte_fraction))
+        if self._admission.has_waiters():
+            self._request_batch()
 
     async def wait_for_worker_capacity(self, worker_name: str, byte_count: int) -> None:
         queued_workers = self._controller.sessions.queued_workers
@@ -256,6 +280,7 @@ class Term:
             if (
                 is_due
                 or self._commit_waiters
+                or self._admission.has_waiters()
                 or controller.has_orders
                 or controller.has_more_decisions
                 or asyncio.get_running_loop().time() >= deadline
@@ -342,6 +367,7 @@ class Term:
         snapshot = self._snapshots.encode_if_due(controller, is_leader=True)
         batch = encode_batch(commands, state.cluster_version)
         self._batch_cpu_time, self._batch_plan_seconds = time.thread_time(), 0.0
+        self._batch_read_seconds = 0.0
         deferred_bytes, self.deferred_bytes, self._batch_bytes = self.deferred_bytes, 0, 0
         workers = state.workers.values()
         box_count = sum(len(worker.boxes) for worker in workers)
