@@ -101,6 +101,7 @@ class TrainResult:
     # context.work_fraction if the trainer read that and the task has a max_work_fraction over 1,
     # or else the usual work.
     work_fraction: SupportsFloat | None = None
+    has_base_scalars: bool = False  # `scalars` measure the received model, and count for it.
 
 
 @dataclass

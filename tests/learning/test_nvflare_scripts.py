@@ -56,7 +56,8 @@ for _ in range(100):
         break
     before = weight.copy()
     weight += int(flare.get_site_name())
-    flare.send(flare.FLModel(params={"weight": weight - before}, params_type="DIFF"))
+    params, metrics = {"weight": weight - before}, {"loss": (before.mean() - 2) ** 2}
+    flare.send(flare.FLModel(params=params, params_type="DIFF", metrics=metrics))
 """
 JOB = """
 from lomara.nvflare import ScriptRunner
@@ -99,6 +100,15 @@ def test_numpy_script_with_a_fixed_loop_sends_a_partial_difference(client):
     submit_task(client, "numpy", "numpy", {"mode": "send"})
 
     assert wait_for_steps(client, "numpy") == pytest.approx([2, 2])
+
+
+def test_training_metrics_count_for_the_received_version(client):
+    submit_task(client, "best", "numpy", {"mode": "send"}, best_metric="loss", max_versions=3)
+
+    assert client.wait_for_task("best", timeout_seconds=120).best_version == 1
+    versions = [client.get_version("best", number) for number in range(4)]
+    assert [x.metrics.get("loss") for x in versions] == [4, 0, 4, None]
+    assert [x.base_metrics.get("loss") for x in versions] == [None, 4, 0, 4]
 
 
 @pytest.mark.parametrize(

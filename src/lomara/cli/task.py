@@ -205,7 +205,8 @@ def _describe_boxes(task: TaskDetail) -> dict[str, str]:
 
 
 def _describe_training(version: VersionInfo) -> dict[str, str]:
-    return describe_metrics(version.metrics, version.non_finite_counts, "training/")
+    means = version.metrics or {f"base/{x}": mean for x, mean in version.base_metrics.items()}
+    return describe_metrics(means, version.non_finite_counts, "training/")
 
 
 def _describe_site_scalars(scalars: SiteScalars | None) -> tuple[str, dict[str, str]] | None:

@@ -50,6 +50,11 @@ def has_evaluation_record(state: ClusterState) -> bool:
     return _has_version_5(state)
 
 
+def accepts_base_scalars(state: ClusterState) -> bool:
+    """Whether an update's scalars can count for its base version: see updates/base_metrics.py."""
+    return _has_version_5(state)
+
+
 # The keys of a task.
 
 

@@ -237,6 +237,13 @@ class SiteMeans(Record):
     version: int = 0  # Set when a round's means are published.
 
 
+class BaseMetrics(Record):
+    """The means of the training scalars that measure one base version."""
+
+    means: dict[str, Mean]
+    sites: dict[str, SiteMeans]
+
+
 class RoundMetrics(Struct):
     """The running means of a round, as in its fields of the same names."""
 
@@ -244,6 +251,7 @@ class RoundMetrics(Struct):
     site_metrics: dict[str, dict[str, SiteMeans]] = {}
     affinity_total: list[list[float]] = []
     affinity_count: int = 0
+    base_metrics: dict[str, dict[int, BaseMetrics]] = {}
 
 
 class Round(Struct):
@@ -275,6 +283,7 @@ class Round(Struct):
     root_open_time: float | None = None  # In another cell: open_time by the root's clock.
     sites: set[str] = set()  # Of `boxes`, while the job's min_sites exceeds 1. Never iterated.
     own_metrics: RoundMetrics | None = None  # In the root: from before it added another's updates.
+    base_metrics: dict[str, dict[int, BaseMetrics]] = {}  # By task, then base version.
 
     @property
     def all_sites(self) -> set[str]:
@@ -488,6 +497,9 @@ class Version(Struct):
     optimizer_state_id: str | None = None
     recent_staleness: float = 0.0  # The job's, after this version.
     model_norm: float | None = None  # Likewise. None: log format 4 or a recovery published it.
+    # If set, the means of its updates' scalars, which measure earlier versions. `metrics` then has
+    # those of the updates that started from it.
+    round_metrics: dict[str, Mean] | None = None
 
 
 class VersionArchive(Record):

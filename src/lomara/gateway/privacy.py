@@ -25,6 +25,7 @@ from lomara.protocol.sum_members import SumMembers
 from lomara.protocol.tasks import STANDARD_SCALARS
 from lomara.protocol.tensors import compute_digest
 from lomara.protocol.values import (
+    BASE_SCALARS_MARKER,
     MAX_SCALAR_MAGNITUDE,
     get_non_finite_marker,
     parse_lease_id,
@@ -141,7 +142,7 @@ def _pool_scalars(
             for name in scalars[task]:
                 indexes[task, name].append(index)
     pooled: list[ScalarsByTask] = [{} for _ in reports]
-    markers = set(map(get_non_finite_marker, names))
+    markers = {BASE_SCALARS_MARKER, *map(get_non_finite_marker, names)}
     for (task, name), group in indexes.items():
         if name in markers:  # Like an error class, it has no value to hide.
             for index in group:

@@ -8,7 +8,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from lomara.core.blobs import get_blob
-from lomara.core.compatibility import has_own_head_rules
+from lomara.core.compatibility import accepts_base_scalars, has_own_head_rules
 from lomara.core.jobs.composition import combine_specs, list_scalars
 from lomara.core.jobs.members import find_head_patterns, list_buffer_tensors
 from lomara.core.jobs.patches import list_lease_patches
@@ -40,7 +40,7 @@ from lomara.protocol.link import (
     SendSlices,
 )
 from lomara.protocol.tasks import RESIDUAL_ENCODINGS, Member, TaskSpec, list_tensor_orders
-from lomara.protocol.values import FrozenBlob, get_non_finite_marker
+from lomara.protocol.values import BASE_SCALARS_MARKER, FrozenBlob, get_non_finite_marker
 
 # The largest max_sample_count, which applies to a task that sets none.
 MAX_BOUND = 10**15
@@ -82,10 +82,11 @@ def _find_lease_frozen(state: ClusterState, lease: Lease) -> FrozenBlob | None:
     return find_job_frozen(state, get_lease_jobs(state, lease)[0])
 
 
-def _list_markers(specs: list[TaskSpec]) -> tuple[str, ...]:
+def _list_markers(state: ClusterState, specs: list[TaskSpec]) -> tuple[str, ...]:
     """Let an update say that a scalar is not finite. Any of them may rank the versions later."""
     names = (*list_scalars(specs)[:_MAX_MARKER_COUNT], *(spec.best_metric for spec in specs))
-    return tuple(get_non_finite_marker(name) for name in dict.fromkeys(names) if name)
+    markers = tuple(get_non_finite_marker(name) for name in dict.fromkeys(names) if name)
+    return (*markers, BASE_SCALARS_MARKER) if markers and accepts_base_scalars(state) else markers
 
 
 def _get_terms_key(lease: Lease) -> Hashable:
@@ -115,7 +116,7 @@ def _create_terms(state: ClusterState, lease: Lease) -> LeaseTerms:
         trainer=spec.trainer_id,
         configs=[member.config for member in specs],
         tensor_orders=list_tensor_orders(specs),
-        scalars=list_scalars(specs) + _list_markers(specs),
+        scalars=list_scalars(specs) + _list_markers(state, specs),
         encoding=spec.encoding,
         quantization=lease.quantization,
         train_seconds=spec.train_seconds,

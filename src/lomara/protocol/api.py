@@ -298,6 +298,8 @@ class VersionInfo(Struct):
     # The reports that the means omit because they are not finite, by "evaluation/loss" and so on.
     non_finite_counts: dict[str, int] = {}
     restored_from: int | None = None  # The version whose model a recovery published again.
+    # The means of its updates if they measure their base versions, in whose `metrics` they count.
+    base_metrics: dict[str, float] = {}
 
 
 class TaskSummary(Struct, kw_only=True):

@@ -16,6 +16,8 @@ BYTES_PER_MEGABIT = 125_000
 MAX_SCALAR_MAGNITUDE = 1e30
 # The error_type of a lease that ran out of time because it waited for its trainer's import.
 SLOW_IMPORT_ERROR = "slow_import"
+# Among an update's scalars, it says that they measure the base version and not the trained model.
+BASE_SCALARS_MARKER = "lomara.base_scalars"
 
 # The upper bounds also refuse infinity and NaN.
 PositiveFloat = Annotated[float, Meta(ge=1e-15, le=1e15)]
@@ -23,7 +25,8 @@ NonNegativeFloat = Annotated[float, Meta(ge=0, le=1e15)]
 FiniteFloat = Annotated[float, Meta(ge=-MAX_SCALAR_MAGNITUDE, le=MAX_SCALAR_MAGNITUDE)]
 PositiveInt = Annotated[int, Meta(ge=1, le=10**15)]
 NonNegativeInt = Annotated[int, Meta(ge=0, le=10**15)]
-Scalars = Annotated[dict[Name, FiniteFloat], Meta(max_length=32)]
+# A task's 30 scalars, the two standard ones and BASE_SCALARS_MARKER.
+Scalars = Annotated[dict[Name, FiniteFloat], Meta(max_length=33)]
 # Scalars by task name. A merged lease reports one entry per member task.
 TaskScalars = Annotated[dict[Name, Scalars], Meta(max_length=64)]
 # By task name, for the members of a merged lease that have fewer samples than its sample_count.

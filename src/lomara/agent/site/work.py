@@ -54,7 +54,7 @@ from lomara.protocol.tensors import (
 from lomara.protocol.tensors.clipping import clip_update, iterate_clipped_parts
 from lomara.protocol.tensors.quantized import read_chunks
 from lomara.protocol.uplink import MIN_UPDATE_FRACTIONS
-from lomara.protocol.values import BYTES_PER_MEGABIT, SLOW_IMPORT_ERROR
+from lomara.protocol.values import BASE_SCALARS_MARKER, BYTES_PER_MEGABIT, SLOW_IMPORT_ERROR
 from lomara.runtime.files import map_file, map_new_file, write_file_atomically
 
 logger = logging.getLogger(__name__)
@@ -344,6 +344,9 @@ class TrainerWork:
         if affinity is not None and list(map(len, affinity)) != [member_count] * member_count:
             raise WorkError("invalid_affinity")
         scalars = self._select_scalars(summary.scalars)
+        for task in summary.base_scalar_tasks:
+            if scalars.get(task):  # Without an approved scalar, the trainer may send nothing.
+                scalars[task][BASE_SCALARS_MARKER] = 1.0
         counts = self._select_sample_counts(summary)
         update = Update([content], summary.digest, summary.sample_count, scalars, affinity, counts)
         if self._grant.work_bounds:

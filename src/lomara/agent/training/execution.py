@@ -69,6 +69,7 @@ class Execution:
         self._member_error: Exception | None = None  # The first one.
         self._work_fractions: list[float] = []  # Of each successful call whose work is known.
         self._is_work_fixed = False
+        self._base_scalar_tasks: list[str] = []
         self._directory = Path(request.lease_directory)
         self._base = map_file(self._directory / MODEL_FILE_NAME)
         self._trunk_names = tuple(
@@ -217,6 +218,8 @@ class Execution:
                 model = {name: array.copy() for name, array in model.items()}
             scalars[task] = self._copy_scalars(task, trained)
             self._record_work(meter, trained)
+            if trained.has_base_scalars:
+                self._base_scalar_tasks.append(task)
             models[task] = model
             return count
 
@@ -294,6 +297,7 @@ class Execution:
             counts,
             work_fraction if self._work_fractions else None,
             self._is_work_fixed,
+            self._base_scalar_tasks,
         )
 
     def _convert_affinity(self, result: MergedResult) -> list[list[float]] | None:

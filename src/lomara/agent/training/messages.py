@@ -60,6 +60,7 @@ class UpdateSummary(Struct):
     member_sample_counts: MemberSampleCounts = {}
     work_fraction: PositiveFloat | None = None  # The divisor of its deltas, if any.
     is_work_fixed: bool = False  # The trainer did not follow its work limit.
+    base_scalar_tasks: list[Name] = []  # Those whose result has_base_scalars.
 
 
 class EvaluationSummary(Struct):

@@ -16,6 +16,7 @@ from lomara.core.commands import (
 )
 from lomara.core.evaluations.state import ArraySum, PanelPart, PanelProgress, ReservedMean
 from lomara.core.state import (
+    BaseMetrics,
     Box,
     BoxResult,
     ManifestEntry,
@@ -154,6 +155,12 @@ class RoundPart(Tagged):
     mean_patch_count: float
 
 
+class BaseMetricsPart(RoundPart):
+    """A separate message, because at cluster version 4 the outbox must have the bytes of 0.5.0."""
+
+    base_metrics: dict[str, dict[int, BaseMetrics]]
+
+
 class PanelChanged(Tagged):
     task: TaskKey
     part: PanelPart
@@ -221,6 +228,7 @@ Message = (
     | QuotasChanged
     | MediansChanged
     | RoundPart
+    | BaseMetricsPart
     | PanelChanged
     | PanelReviewed
     | ResultsCommitted

@@ -4,8 +4,10 @@ The root seals on counts that may be outdated, and checks the minimum again on t
 cell votes, and no receipt waits for the root. See journal/cells.md.
 """
 
+from msgspec.structs import asdict
+
 from lomara.core.blobs import add_remote_blob, get_blob
-from lomara.core.cells.messages import RoundPart
+from lomara.core.cells.messages import BaseMetricsPart, RoundPart
 from lomara.core.cells.outbox import send_to_root
 from lomara.core.cells.state import Reopening
 from lomara.core.compatibility import keeps_reopened_metrics
@@ -46,6 +48,8 @@ def send_part(state: ClusterState, job: Job) -> None:
         affinity_count=sealed.affinity_count,
         mean_patch_count=job.mean_patch_count,
     )
+    if sealed.base_metrics:
+        part = BaseMetricsPart(**asdict(part), base_metrics=sealed.base_metrics)
     send_to_root(state, part)
 
 

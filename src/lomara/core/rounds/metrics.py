@@ -1,7 +1,8 @@
 """Adding up the training metrics of rounds, and of their parts in several cells."""
 
-from lomara.core.cells.messages import RoundPart
-from lomara.core.state import Job, Mean, Round, RoundMetrics, SiteMeans
+from lomara.core.cells.messages import BaseMetricsPart, RoundPart
+from lomara.core.state import BaseMetrics, Job, Round, RoundMetrics
+from lomara.core.updates.metrics import add_means, add_site_means
 
 
 def add_metrics(
@@ -10,12 +11,16 @@ def add_metrics(
     """Add only those of the job's tasks: `source` may be of a job that has since been split."""
     for name in job.tasks:
         if name in source.metrics:
-            _add_means(target.metrics.setdefault(name, {}), source.metrics[name])
-        for site, added in source.site_metrics.get(name, {}).items():
+            add_means(target.metrics.setdefault(name, {}), source.metrics[name])
+        if sites := source.site_metrics.get(name):
             # A site that has moved during the round is in two parts.
-            total = target.site_metrics.setdefault(name, {}).setdefault(site, SiteMeans({}))
-            total.report_count += added.report_count
-            _add_means(total.means, added.means)
+            add_site_means(target.site_metrics.setdefault(name, {}), sites)
+        if not isinstance(source, Round | RoundMetrics | BaseMetricsPart):
+            continue
+        for number, added in source.base_metrics.get(name, {}).items():
+            total = target.base_metrics.setdefault(name, {}).setdefault(number, BaseMetrics({}, {}))
+            add_means(total.means, added.means)
+            add_site_means(total.sites, added.sites)
     if source.affinity_count and (size := len(job.tasks)) == len(source.affinity_total):
         totals = target.affinity_total or [[0.0] * size for _ in range(size)]
         target.affinity_total = [
@@ -23,11 +28,3 @@ def add_metrics(
             for total_row, row in zip(totals, source.affinity_total, strict=True)
         ]
         target.affinity_count += source.affinity_count
-
-
-def _add_means(totals: dict[str, Mean], added: dict[str, Mean]) -> None:
-    for name, mean in added.items():
-        total = totals.setdefault(name, Mean())
-        total.total += mean.total
-        total.weight += mean.weight
-        total.non_finite_count += mean.non_finite_count

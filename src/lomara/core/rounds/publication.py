@@ -15,6 +15,7 @@ from lomara.core.state import ClusterState, Job, Round, RoundSummary, Task, Vers
 from lomara.core.tasks.changes import apply_due_changes
 from lomara.core.tasks.early_stopping import stop_if_not_improving
 from lomara.core.tasks.retention import apply_retention
+from lomara.core.updates.base_metrics import publish_base_metrics
 from lomara.core.updates.limits import find_dominant_box, forget_old_norms, record_model_norm
 from lomara.protocol.link import RoundAggregated
 from lomara.protocol.tasks import MOMENT_NAMES
@@ -71,6 +72,8 @@ def publish_round(context: Context, report: RoundAggregated) -> None:
         task.dominant_box = find_dominant_box(state, sealed, name)
         for site, means in sealed.site_metrics.get(name, {}).items():
             means.version, task.site_metrics[site] = version.number, means
+        if base_metrics := sealed.base_metrics.get(name):
+            publish_base_metrics(task, version, base_metrics)
         append_version(context, job, task, version)
 
     append_patch(context, job, report)

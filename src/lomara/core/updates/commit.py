@@ -1,7 +1,7 @@
 """Commit of updates."""
 
 from lomara.core.blobs import add_blob, discard_blobs, is_referenceable
-from lomara.core.compatibility import has_unextended_gateway_wait
+from lomara.core.compatibility import accepts_base_scalars, has_unextended_gateway_wait
 from lomara.core.context import Context
 from lomara.core.jobs.demand import get_latest_version, get_open_version
 from lomara.core.jobs.members import record_empty_members
@@ -21,6 +21,7 @@ from lomara.core.state import ClusterState, Job, Lease, ManifestEntry, Round, Su
 from lomara.core.tasks.error_counts import record_error
 from lomara.core.tasks.records import get_lease_record, record_update
 from lomara.core.tasks.sites import enforce_open_sites
+from lomara.core.updates.base_metrics import record_base_scalars
 from lomara.core.updates.empty import refuse_empty_updates
 from lomara.core.updates.limits import record_accepted_norms, record_excess, record_failed_lease
 from lomara.core.updates.metrics import (
@@ -49,6 +50,7 @@ from lomara.protocol.link import (
     UpdateRejected,
 )
 from lomara.protocol.tasks import Member
+from lomara.protocol.values import BASE_SCALARS_MARKER
 
 # Cluster seconds past its deadline for which an update waits for its gateway to return, at most.
 GATEWAY_RESTART_SECONDS = 120.0
@@ -204,6 +206,7 @@ def _record_updates(state: ClusterState, job: Job, report: SumStored, leases: li
         earlier_tenants.add(task.spec.tenant)
         for update, box_name in zip(report.updates, box_names, strict=True):
             scalars, weight = update.scalars.get(name), update.get_member_weight(name)
+            is_of_base = BASE_SCALARS_MARKER in (scalars or ()) and accepts_base_scalars(state)
             if scalars and len(job.tasks) > 1:
                 scalars = select_declared_scalars(task.spec, scalars)
             if scalars and weight:
@@ -214,8 +217,12 @@ def _record_updates(state: ClusterState, job: Job, report: SumStored, leases: li
                     record_error(task, state.boxes[box_name], "not_finite", state.time)
                 by_site = current.site_metrics.setdefault(name, {})
                 box = state.boxes[box_name]
-                if box.site not in omitted_sites and allows_site_mean(box):
+                if has_site_mean := box.site not in omitted_sites and allows_site_mean(box):
                     add_site_scalars(job, by_site, box.site, scalars, weight)
+                if is_of_base:
+                    number = get_base_version(leases[0])
+                    mean_site = box.site if has_site_mean else None
+                    record_base_scalars(job, name, number, mean_site, scalars, weight)
 
 
 def _find_sites_without_mean(state: ClusterState, box_names: list[str]) -> set[str]:

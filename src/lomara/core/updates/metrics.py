@@ -59,6 +59,21 @@ def add_site_scalars(
         count_non_finite(job.scalars, site.means, scalars)
 
 
+def add_means(totals: dict[str, Mean], added: dict[str, Mean]) -> None:
+    for name, mean in added.items():
+        total = totals.setdefault(name, Mean())
+        total.total += mean.total
+        total.weight += mean.weight
+        total.non_finite_count += mean.non_finite_count
+
+
+def add_site_means(totals: dict[str, SiteMeans], added: dict[str, SiteMeans]) -> None:
+    for site, item in added.items():
+        total = totals.setdefault(site, SiteMeans({}))
+        total.report_count += item.report_count
+        add_means(total.means, item.means)
+
+
 def compute_means(means: dict[str, Mean]) -> dict[str, float]:
     return {name: mean.total / mean.weight for name, mean in means.items() if mean.weight > 0}
 

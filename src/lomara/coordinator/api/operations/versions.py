@@ -33,6 +33,7 @@ def describe_version(task: Task, version: Version) -> api.VersionInfo:
         node=version.node,
         job=version.job,
         metrics=compute_means(version.metrics),
+        base_metrics=compute_means(version.round_metrics or {}),
         evaluation=compute_means(version.evaluation),
         evaluation_count=version.evaluation_count,
         pinned=version.is_pinned,

@@ -1,0 +1,9 @@
+# 10.4: An NVFlare script trained with the first lease's arguments
+
+- **Found by** the clients tester, a model.
+- **Symptom.** A helper module parsed `--lr`. Tasks with rates 1, 2 and 4 all stepped by 1.
+- **Cause.** `runpy` ran the script again in the trainer's process, where its modules stayed imported.
+- **Fix.** Each call starts a new interpreter. The model and the result pass through a memory file.
+- **Rejected, without measuring.** Replacing the trainer's process after a lease leaves the bug among the members of a merged lease. A fork inherits NumPy's random state, and the thread pools and CUDA context of whatever `job.py` has used.
+- **Test.** `agent/test_nvflare_runner.py::test_each_call_imports_the_scripts_modules_in_a_new_process`, which failed before.
+- **Cost.** Each lease repeats the script's imports, as under NVFlare, and holds one more copy of the model.

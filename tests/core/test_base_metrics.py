@@ -1,0 +1,93 @@
+"""Training scalars that measure the base version, on the state machine alone."""
+
+import math
+
+import pytest
+from support.cells import Cells
+from support.evaluations import create_scalars, send_release
+from support.scenario import Scenario
+from support.task_changes import get_terms
+
+from lomara.core.tasks.retention import find_best_version
+from lomara.core.updates.metrics import compute_means
+from lomara.leadership.grants import GrantWriter
+from lomara.protocol import link
+
+MARKER = "lomara.base_scalars"
+
+
+def upload_loss(scenario, lease, loss, is_marked=True):
+    scalars = create_scalars(loss)
+    scalars["task"] |= {MARKER: 1.0} if is_marked else {}
+    send_release(scenario, lease, "uploaded")
+    update = link.Update(lease, 10, 10, 1.0, scalars)
+    scenario.report(link.SumStored(scenario.create_blob(), [update]))
+
+
+def run_rounds(scenario, *losses, is_marked=True):
+    for loss in losses:
+        upload_loss(scenario, scenario.grant("a"), loss, is_marked)
+        scenario.publish()
+
+
+def describe_task(scenario):
+    """Return the best version's number and each version's loss."""
+    task = scenario.state.tasks["task"]
+    losses = [compute_means(version.metrics).get("loss") for version in task.versions]
+    return find_best_version(task).number, losses
+
+
+@pytest.mark.parametrize("retain_versions", [1, 10])
+def test_best_version_is_the_one_that_was_measured(retain_versions):
+    scenario = Scenario()
+    scenario.submit(best_metric="loss", retain_versions=retain_versions, max_staleness=0)
+    run_rounds(scenario, 4.0, 1.0, 0.0, math.inf, 4.0)
+
+    assert describe_task(scenario) == (2, [4.0, 1.0, 0.0, None, 4.0, None])
+    assert scenario.state.tasks["task"].versions[2].model_id is not None
+
+
+def test_stale_update_counts_for_its_own_base_and_can_displace_the_best_version():
+    scenario = Scenario()
+    scenario.submit(best_metric="loss")
+    run_rounds(scenario, 3.0)
+    stale_lease = scenario.grant("b")
+    run_rounds(scenario, 1.0)
+    assert describe_task(scenario) == (1, [3.0, 1.0, None])
+
+    upload_loss(scenario, stale_lease, 9.0)
+    run_rounds(scenario, 2.0)
+
+    assert describe_task(scenario) == (2, [3.0, 5.0, 2.0, None])
+
+
+def test_marked_scalars_replace_those_of_an_earlier_agent():
+    scenario = Scenario()
+    scenario.submit(best_metric="loss")
+    run_rounds(scenario, 1.0, is_marked=False)
+    run_rounds(scenario, 5.0, 3.0)
+
+    assert describe_task(scenario) == (2, [None, 5.0, 3.0, None])
+
+
+def test_root_adds_the_scalars_of_every_cell():
+    cluster = Cells()
+    cluster.submit(best_metric="loss", min_updates=2)
+    for losses in ((4.0, 6.0), (1.0, 3.0)):
+        for cell, loss in zip(cluster.cells, losses, strict=False):
+            upload_loss(cell, cell.grant(next(iter(cell.state.boxes))), loss)
+        cluster.publish()
+
+    assert describe_task(cluster.root) == (1, [5.0, 2.0, None])
+
+
+@pytest.mark.parametrize("cluster_version", [4, 5])
+def test_marker_waits_for_cluster_version_5(cluster_version):
+    scenario = Scenario()
+    scenario.state.cluster_version = cluster_version
+    scenario.submit(best_metric="loss")
+    run_rounds(scenario, 1.0)
+
+    terms = get_terms(scenario, GrantWriter(scenario.state), scenario.grant("a"))
+    assert (MARKER in terms.scalars) == (cluster_version == 5)
+    assert describe_task(scenario)[0] == (0 if cluster_version == 5 else 1)
