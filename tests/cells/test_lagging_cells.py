@@ -60,7 +60,7 @@ async def test_only_the_roots_own_actions_succeed_without_a_cell(cells, waiter):
     cells.exchange(cells.second)
     names = [action.__name__ for action in routes._ACTIONS]
 
-    waits = (waiter.wait_for_commits(Envelope(name, OPERATOR)) for name in names)
+    waits = (waiter.wait_for_commits(Envelope(name, OPERATOR), b'{"key": 1}') for name in names)
     errors = dict(zip(names, await asyncio.gather(*waits, return_exceptions=True), strict=True))
 
     assert " ".join(sorted(name for name, error in errors.items() if error is None)) == (
@@ -70,6 +70,7 @@ async def test_only_the_roots_own_actions_succeed_without_a_cell(cells, waiter):
     )
     assert {error.code for error in errors.values() if error} == {"unavailable"}
     assert "pending: the root has committed it, but the cells [2]" in errors["pause_task"].message
+    assert errors["recover_task"].message.endswith('Its loss: {"key": 1}')
 
 
 async def test_repeated_action_does_not_wait_for_later_changes(cells, waiter):
@@ -77,11 +78,11 @@ async def test_repeated_action_does_not_wait_for_later_changes(cells, waiter):
     cells.root.apply(commands.ChangeTask("task", "pause"))
     envelope = Envelope("pause_task", OPERATOR, request_id="request")
     with pytest.raises(LomaraError, match="pending"):
-        await waiter.wait_for_commits(envelope)
+        await waiter.wait_for_commits(envelope, b"{}")
     cells.exchange()
     cells.root.submit("later")
 
-    await waiter.wait_for_commits(envelope)
+    await waiter.wait_for_commits(envelope, b"{}")
 
 
 def test_move_ends_only_when_the_target_has_committed_it(cells):

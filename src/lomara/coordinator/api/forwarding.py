@@ -284,7 +284,7 @@ class LeaderForwarder:
         term = self._driver.get_term()
         if action := self._actions.get(envelope.operation):
             response = await self._answer_action(action, envelope)
-            await self._cell_waiter.wait_for_commits(envelope)
+            await self._cell_waiter.wait_for_commits(envelope, response)
             return response
         if query := self._queries.get(envelope.operation):
             if envelope.operation in _ADVISORY_QUERIES:

@@ -12,6 +12,7 @@ from lomara.coordinator.api.operations import (
     forks,
     gateways,
     quotas,
+    recovery,
     rotation,
     sites,
     statistics,
@@ -101,7 +102,7 @@ class CellWaiter:
         # attempt would await later messages, and never succeed while a cell lags by the timeout.
         self._pending_positions: dict[tuple[int, str], dict[int, int]] = {}
 
-    async def wait_for_commits(self, envelope: Envelope) -> None:
+    async def wait_for_commits(self, envelope: Envelope, response: bytes) -> None:
         """Call once the root has committed the action. Raise `unavailable` while it is pending."""
         controller = self._driver.controller
         active_cells, links = controller.state.active_cells, controller.cells
@@ -117,11 +118,14 @@ class CellWaiter:
             self._pending_positions[key] = positions
             if len(self._pending_positions) > MAX_PENDING_REQUEST_COUNT:
                 del self._pending_positions[next(iter(self._pending_positions))]
+        # No later request can list the receipts that a recovery has voided.
+        is_recovery = envelope.operation == recovery.recover_task.__name__
+        loss = f". Its loss: {response.decode()}" if is_recovery else ""
         raise LomaraError(
             "unavailable",
             f"the change is pending: the root has committed it, but the cells "
             f"{links.list_lagging_cells(positions)} have not, so it is not in force at their "
-            "sites until they do. See `lomara status`",
+            f"sites until they do. See `lomara status`{loss}",
         )
 
     async def wait_for_preparation(self, is_prepared: Callable[[], bool]) -> None:
