@@ -88,8 +88,12 @@ P needs an error, and N must run without a new key.
 One case is exact: a trainer that works in place returns the very array objects that it received, so their permutation is visible at any size
 and after any number of steps. That is now refused. A one-way copy, as into a target network, is no permutation and passes.
 
-What stays, as a stated limit: no declared order, positions from the keys or a loop, no `load_state_dict`, and a result that is an evaluation,
-repeats the received keys, or has new arrays that are too small or too far trained for the correlation.
+A second case is exact, because the proof covers only the calls on the model and the result. At its first optimizer step, a PyTorch parameter
+still equals the tensor that it was loaded from, and at the end it equals the result's tensor of its own name. A cycle among those names is now
+refused. Unlike the forward hook, the optimizer's hook is registered once, and recompiles nothing under `torch.compile`.
+
+What stays, as an open bug: no declared order, positions from the keys or a loop, no `load_state_dict`, and a result that is an evaluation,
+repeats the received keys, or has new arrays that no PyTorch optimizer trained and that are too small or too far trained for the correlation.
 
 ## Real checkpoints
 

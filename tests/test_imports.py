@@ -62,7 +62,7 @@ for name in sys.argv[1:]:
     sys.modules[name] = None
 import lomara.agent, lomara.cli.main, lomara.client.models, lomara.trainer
 for module in pkgutil.walk_packages(lomara.agent.__path__, "lomara.agent."):
-    if not module.name.endswith(".flower"):
+    if not module.name.endswith((".flower", ".flower_mods")):
         importlib.import_module(module.name)
 """
 

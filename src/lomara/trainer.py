@@ -8,7 +8,7 @@ A trainer is a function `train`, or a class or module with `train` and optional 
 """
 
 import copy
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Container, Iterator, Mapping, Sequence, Set
 from dataclasses import dataclass, field
 from pathlib import Path
 from types import MappingProxyType
@@ -34,13 +34,17 @@ class Model(dict[str, Array]):
 
     is_ordered: bool = True  # False if the task has not declared the order of its tensors.
     ties: Mapping[str, str] = MappingProxyType({})  # The name that each tied name repeats.
+    unshared_names: Set[str] = frozenset()  # The frozen and the local tensors, which no update has.
     _naming = TensorNaming([], {}, True, {})
 
     @classmethod
-    def from_stored(cls, stored: Mapping[str, Array], naming: TensorNaming) -> "Model":
+    def from_stored(
+        cls, stored: Mapping[str, Array], naming: TensorNaming, unshared_names: Container[str] = ()
+    ) -> "Model":
         model_type = cls if naming.is_ordered or len(naming.names) == 1 else _UnorderedModel
         model = model_type(expand_tensors(stored, naming))
         model._naming, model.ties = naming, naming.ties
+        model.unshared_names = {x for x in naming.names if naming.ties.get(x, x) in unshared_names}
         return model
 
     def to_state_dict(self) -> "dict[str, torch.Tensor]":

@@ -73,3 +73,14 @@ def test_run_config_equals_flowers_fusion_with_the_apps_defaults(context, tmp_pa
 
     defaults = flatten_dict({"epochs": 2, "adam": {"rate": 0.1, "decay": 0.9}})
     assert calls[0][2].run_config == fuse_dicts(defaults, dict(context.config))
+
+
+def test_replaced_defaults_apply_to_the_next_lease(context, tmp_path):
+    (tmp_path / "pyproject.toml").write_text("[tool.flwr.app.config]\nepochs = 1")
+    trainer = create_trainer(calls := [], True)
+    trainer.train(Model(weight=np.zeros(2)), context)
+
+    (tmp_path / "pyproject.toml").write_text("[tool.flwr.app.config]\nepochs = 2")
+    trainer.train(Model(weight=np.zeros(2)), context)
+
+    assert [call[2].run_config["epochs"] for call in calls] == [1, 2]

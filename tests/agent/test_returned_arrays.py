@@ -54,6 +54,16 @@ def test_exchanged_arrays_need_a_declared_order(tmp_path):
     assert deltas == {"encoder": 1, "decoder": 2}
 
 
+@pytest.mark.xfail(strict=True, reason="a trainer that reads by name makes the same calls")
+def test_exchanged_copies_need_a_declared_order(tmp_path):
+    def train_copies(model):
+        encoder, decoder = (model[name] for name in model)
+        return {"encoder": encoder + 1, "decoder": decoder + 2}
+
+    with pytest.raises(TensorOrderError):
+        compute_deltas(tmp_path, train_copies)
+
+
 @pytest.mark.parametrize(
     ("train", "expected"),
     [

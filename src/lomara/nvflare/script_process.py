@@ -10,7 +10,7 @@ import runpy
 import signal
 import sys
 import traceback
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from numbers import Real
 from typing import IO, Any
@@ -25,11 +25,12 @@ from nvflare.client.in_process.api import InProcessClientAPI
 from nvflare.fuel.data_event.data_bus import DataBus
 
 from lomara.agent.training.execution import get_error_type
+from lomara.agent.training.naming import watch_optimizers
 from lomara.agent.work import WorkError
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.tensors import Array
 from lomara.protocol.tensors.arrays import convert_tensors
-from lomara.trainer import Model
+from lomara.trainer import Model, Tensors
 
 logger = logging.getLogger(__name__)
 
@@ -119,6 +120,7 @@ class _LeaseClientAPI(InProcessClientAPI):  # type: ignore[misc]
         self._request, self._reply_file, self._checks = request, reply_file, checks
         self._received: FLModel | None = None
         self._has_sent = False
+        self._check_params: Callable[[Tensors], None] = lambda params: None
 
     def is_running(self) -> bool:
         return not self._has_sent
@@ -133,6 +135,7 @@ class _LeaseClientAPI(InProcessClientAPI):  # type: ignore[misc]
                 total_rounds=self._request.total_rounds,
                 meta=dict(self._identity),
             )
+            self._check_params = self._checks.enter_context(watch_optimizers(self._request.model))
             if "torch" in sys.modules:
                 from lomara.protocol.tensors.state_dict_loads import check_state_dict_loads
 
@@ -148,6 +151,7 @@ class _LeaseClientAPI(InProcessClientAPI):  # type: ignore[misc]
             _convert_step_count(sent.meta.get(FLMetaKey.NUM_STEPS_CURRENT_ROUND)),
             _select_scalars(sent.metrics),
         )
+        self._check_params(result.params)
         write_message(self._reply_file, result)
         self._has_sent = True
 

@@ -28,7 +28,12 @@ from lomara.agent.training.messages import (
     WorkReply,
     WorkRequest,
 )
-from lomara.agent.training.naming import arrange_tensors, convert_trained_model, read_task_naming
+from lomara.agent.training.naming import (
+    arrange_tensors,
+    convert_trained_model,
+    read_task_naming,
+    watch_optimizers,
+)
 from lomara.agent.training.output import check_trained_model, write_update
 from lomara.agent.work import WorkError
 from lomara.grouping.affinity import measure_cosine_affinity
@@ -134,7 +139,7 @@ class Execution:
         frozen, models = self._frozen.load_trainer_tensors(), {}
         for member in members:
             stored = select_member_tensors(tensors, member, members) | frozen
-            models[member.task] = Model.from_stored(stored, self._namings[member.task])
+            models[member.task] = Model.from_stored(stored, self._namings[member.task], frozen)
         return models
 
     def _convert_model(self, task: str, trained: Tensors) -> dict[str, Array]:
@@ -205,12 +210,14 @@ class Execution:
             base = self._load_models()[task]
             received = {} if base.is_ordered else dict(base.items())
             meter = self._create_meter(len(self._contexts))
-            trained = self._trainer.train(base, attach_meter(context, meter))
+            with watch_optimizers(base) as check_parameter_sources:
+                trained = self._trainer.train(base, attach_meter(context, meter))
             count = _convert_count(_require_type(trained, TrainResult).sample_count)
             if is_merged and count == 0:  # Its tensors may not be finite.
                 return 0
             model = self._convert_model(task, trained.model)
             check_returned_arrays(received, trained.model)
+            check_parameter_sources(trained.model)
             if is_merged:
                 # Invalid tensors must fail this member before they enter the mean trunk.
                 check_trained_model(self._load_stored_tensors(task), model)

@@ -8,7 +8,7 @@ import secrets
 import time
 import tomllib
 import uuid
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from pathlib import Path
 from typing import Any, Self, cast
 
@@ -45,6 +45,7 @@ from flwr.common.serde import recorddict_from_proto, recorddict_to_proto
 from flwr.compat.common import recorddict_compat
 from flwr.proto.recorddict_pb2 import RecordDict as RecordDictProto
 
+from lomara.agent.training.flower_mods import intercept_replies
 from lomara.protocol.tensors.naming import is_positional
 from lomara.protocol.tensors.positions import UnorderedTensors, create_order_error
 from lomara.runtime.files import write_file_atomically
@@ -54,6 +55,7 @@ _STATE_FILE_NAME = "flower-state.v1.pb"
 _NODE_ID_FILE_NAME = "flower-node-id.v1.txt"
 _SAMPLE_COUNT_KEY = "num-examples"
 _MAX_NODE_ID = 2**32 - 1  # The largest seed of numpy.random.seed.
+_USER_DEFINED_DTYPE = 2  # As numpy.dtype.isbuiltin.
 
 
 def adapt_flower_client(target: object) -> object:
@@ -73,9 +75,13 @@ class _App:
     def __init__(self, app: ClientApp, has_group_id: bool) -> None:
         self.function = app
         self.has_group_id = has_group_id  # Only the strategies of flwr.server set it.
-        path = Path("pyproject.toml")
+        self._project_path = Path("pyproject.toml").absolute()
+
+    def read_default_config(self) -> UserConfig:
+        """The site may replace the file between leases, which does not restart the process."""
+        path = self._project_path
         tools = tomllib.loads(path.read_text()).get("tool", {}) if path.exists() else {}
-        self.default_config = flatten_dict(tools.get("flwr", {}).get("app", {}).get("config"))
+        return flatten_dict(tools.get("flwr", {}).get("app", {}).get("config"))
 
 
 class _PositionalTrainer:
@@ -88,7 +94,7 @@ class _PositionalTrainer:
         config = _get_config(MessageType.TRAIN, context)
         instruction = FitIns(ndarrays_to_parameters(_list_arrays(model)), config)
         content = recorddict_compat.fitins_to_recorddict(instruction, keep_input=False)
-        reply, state = _call_app(self._app, MessageType.TRAIN, content, context)
+        reply, state = _call_app(self._app, MessageType.TRAIN, model, content, context)
         _save_state(state, context)
         result = recorddict_compat.recorddict_to_fitres(reply, keep_input=False)
         if result.status.code != Code.OK:
@@ -100,7 +106,7 @@ class _PositionalTrainer:
         config = _get_config(MessageType.EVALUATE, context)
         instruction = EvaluateIns(ndarrays_to_parameters(_list_arrays(model)), config)
         content = recorddict_compat.evaluateins_to_recorddict(instruction, keep_input=False)
-        reply, state = _call_app(self._app, MessageType.EVALUATE, content, context)
+        reply, state = _call_app(self._app, MessageType.EVALUATE, model, content, context)
         _save_state(state, context)
         result = recorddict_compat.recorddict_to_evaluateres(reply)
         if result.status.code != Code.OK:
@@ -118,12 +124,10 @@ class _RecordTrainer:
     def train(self, model: Model, context: TaskContext) -> TrainResult:
         reply, state = self._send_model(MessageType.TRAIN, model, context)
         (arrays,) = reply.array_records.values()
-        if is_positional(arrays):
-            trained = _name_arrays([arrays[str(x)].numpy() for x in range(len(arrays))], model)
-        elif is_positional(model) and model.keys().isdisjoint(arrays):
-            trained = _name_arrays(arrays.to_numpy_ndarrays(), model)
+        if (keys := _list_positional_keys(arrays, model)) is not None:
+            trained = _name_arrays([arrays[key].numpy() for key in keys], model)
         else:
-            trained = _average_ties({name: array.numpy() for name, array in arrays.items()}, model)
+            trained = _convert_reply({name: x.numpy() for name, x in arrays.items()}, model)
         _save_state(state, context)
         return TrainResult(trained, *self._read_metrics(reply))
 
@@ -141,7 +145,7 @@ class _RecordTrainer:
         record_type = _ModelRecord if model.is_ordered else _UnorderedRecord
         content = RecordDict({"arrays": record_type(model), "config": config})
         try:
-            return _call_app(self._app, message_type, content, context)
+            return _call_app(self._app, message_type, model, content, context)
         except _ReplyError as error:
             # Flower's clipping and noise mods refuse a reply whose order is not the message's.
             if error.code == ErrorCode.MOD_FAILED_PRECONDITION and not model.is_ordered:
@@ -158,7 +162,7 @@ class _ModelRecord(ArrayRecord):
     """An ArrayRecord that gives its arrays by position only if their order was declared."""
 
     def __init__(self, model: Model) -> None:
-        super().__init__({name: Array(array) for name, array in model.items()})
+        super().__init__({name: Array(_widen_array(array)) for name, array in model.items()})
         self._model = model
 
     def to_numpy_ndarrays(self, *, keep_input: bool = True) -> NDArrays:
@@ -206,7 +210,7 @@ def _save_state(state: bytes, context: TaskContext) -> None:
 
 
 def _call_app(
-    app: _App, message_type: str, content: RecordDict, context: TaskContext
+    app: _App, message_type: str, model: Model, content: RecordDict, context: TaskContext
 ) -> tuple[RecordDict, bytes]:
     """Return the reply's content, and the app's next state for _save_state."""
     node_id = _load_node_id(context)
@@ -217,7 +221,7 @@ def _call_app(
         node_id=node_id,
         node_config=cast(UserConfig, data_path | context.data_options),
         state=recorddict_from_proto(RecordDictProto.FromString(_load_state(context))),
-        run_config=cast(UserConfig, {**app.default_config, **context.config}),
+        run_config=cast(UserConfig, {**app.read_default_config(), **context.config}),
     )
     metadata = Metadata(
         run_id=run_id,
@@ -232,10 +236,41 @@ def _call_app(
     )
     # The public constructor works only inside a ServerApp.
     message = Message(content=content, metadata=metadata)  # type: ignore[call-overload]
-    reply = app.function(message, flower_context)
+    if message_type == MessageType.TRAIN and model.unshared_names:
+        reply = _train_with_unshared_tensors(app.function, model, message, flower_context)
+    else:
+        reply = app.function(message, flower_context)
     if reply.has_error():
         raise _ReplyError(reply.error)
     return reply.content, recorddict_to_proto(flower_context.state).SerializeToString()
+
+
+def _train_with_unshared_tensors(
+    app: ClientApp, model: Model, message: Message, context: Context
+) -> Message:
+    """The mods see the frozen and local tensors unchanged, and their changes to them are undone."""
+    app_arrays: dict[str, Array] = {}  # By name.
+
+    def reset_array(name: str, array: Array) -> Array:
+        app_arrays[name] = array
+        return Array(_widen_array(model[name]))
+
+    app = intercept_replies(app, lambda reply: _replace_unshared_arrays(reply, model, reset_array))
+    if not (reply := app(message, context)).has_error():
+        _replace_unshared_arrays(reply, model, app_arrays.get)
+    return reply
+
+
+def _replace_unshared_arrays(
+    reply: Message, model: Model, get_replacement: Callable[[str, Array], Array]
+) -> None:
+    """Replace the reply's record too, since the app may keep the same one in its state."""
+    for record_key, record in list(reply.content.array_records.items()):
+        reply.content[record_key] = replaced = record.copy()
+        keys = _list_positional_keys(record, model)
+        for key, name in zip(keys or record, record if keys is None else model, strict=False):
+            if name in model.unshared_names:
+                replaced[key] = get_replacement(name, record[key])
 
 
 def _get_round(message_type: str, context: TaskContext) -> int:
@@ -271,14 +306,34 @@ def _require_order(model: Model, cause: str) -> None:
 
 def _list_arrays(model: Model) -> NDArrays:
     _require_order(model, "a Flower client from client_fn reads its arrays by position")
-    return list(model.values())
+    return list(map(_widen_array, model.values()))
+
+
+def _widen_array(array: NDArray) -> NDArray:
+    """Flower's .npy format loses a dtype such as bfloat16, whose values float32 holds exactly."""
+    return array.astype(np.float32) if array.dtype.isbuiltin == _USER_DEFINED_DTYPE else array
+
+
+def _list_positional_keys(reply: ArrayRecord, model: Model) -> list[str] | None:
+    """Return the reply's keys in the model's order, or None if they are the tensors' names."""
+    if is_positional(reply):
+        return list(map(str, range(len(reply))))
+    return list(reply) if is_positional(model) and model.keys().isdisjoint(reply) else None
 
 
 def _name_arrays(arrays: NDArrays, model: Model) -> Tensors:
     _require_order(model, "the app's reply has indices as keys")
     if len(arrays) != len(model):
         raise ValueError(f"the client returned {len(arrays)} arrays; expected {len(model)}")
-    return _average_ties(dict(zip(model, arrays, strict=True)), model)
+    return _convert_reply(dict(zip(model, arrays, strict=True)), model)
+
+
+def _convert_reply(trained: dict[str, NDArray], model: Model) -> Tensors:
+    """An array that the app has cast back to the model's bfloat16 arrives as raw bytes."""
+    for name, array in trained.items():
+        if name in model and array.dtype == np.dtype((np.void, model[name].itemsize)):
+            trained[name] = array.view(model[name].dtype)
+    return _average_ties(trained, model)
 
 
 def _average_ties(trained: dict[str, NDArray], model: Model) -> Tensors:
