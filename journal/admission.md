@@ -19,6 +19,8 @@ on half a core, 3,000 boxes with leases of 0.5 s, and 64 readers that list 208 t
 | With 20 ms of reads in a batch | 1,445 | 916 | 0.6 s |
 
 So the target of 90% is missed on a saturated leader. Nearly all of those reads were refused, and one alone took 1.6 s. A leader that is not saturated kept 148 of 152 receipts.
+Without readers, four alternating pairs gave 1,271, 1,378, 1,031 and 1,139 before, and 1,268, 1,128, 1,013 and 953 after: 10% less on average, for a cause that was not found.
+Reusing the renewals' connection, in the last two pairs, did not change that.
 
 ## Large answers and transfers
 

@@ -10,6 +10,7 @@ import ssl
 import threading
 import time
 from collections.abc import Callable, Iterator
+from functools import lru_cache
 from typing import NamedTuple
 from urllib.parse import urlsplit
 
@@ -41,6 +42,11 @@ def renew_while_busy(
     is_stopped = threading.Event()
     cpu_clock = time.pthread_getcpuclockid(threading.get_ident())
 
+    @lru_cache(1)  # A saturated leader renews often, and a handshake costs more than a renewal.
+    def get_connection(endpoint: str) -> http.client.HTTPSConnection:
+        host, timeout = urlsplit(endpoint).netloc, timing.max_takeover_seconds
+        return http.client.HTTPSConnection(host, timeout=timeout, context=ssl_context)
+
     def run_renewals() -> None:
         interval, cpu_time = timing.heartbeat_seconds, time.clock_gettime(cpu_clock)
         while not is_stopped.wait(interval):
@@ -50,8 +56,7 @@ def renew_while_busy(
             append = get_append()
             seconds = time.monotonic() - append.start_time if append else 0.0
             if append and timing.usual_batch_seconds < seconds < MAX_RENEWED_SECONDS:
-                with contextlib.suppress(OSError, http.client.HTTPException, msgspec.DecodeError):
-                    _rewrite_head(append, ssl_context, timing.max_takeover_seconds)
+                _rewrite_head(append, get_connection(append.endpoint))
 
     threading.Thread(target=run_renewals, name="renewal", daemon=True).start()
     try:
@@ -60,11 +65,9 @@ def renew_while_busy(
         is_stopped.set()
 
 
-def _rewrite_head(append: Append, ssl_context: ssl.SSLContext, timeout: float) -> None:
+def _rewrite_head(append: Append, connection: http.client.HTTPSConnection) -> None:
     """A blocking client waits for the GIL a few times, and an event loop dozens of times."""
-    host = urlsplit(append.endpoint).netloc
-    connection = http.client.HTTPSConnection(host, timeout=timeout, context=ssl_context)
-    with contextlib.closing(connection):
+    try:
         for value in append.head_values:
             request = {
                 "compare": [compare_value(append.head_key, value)],
@@ -74,3 +77,5 @@ def _rewrite_head(append: Append, ssl_context: ssl.SSLContext, timeout: float) -
             body = connection.getresponse().read()
             if msgspec.json.decode(body, type=TransactionResult, strict=False).succeeded:
                 return
+    except (OSError, http.client.HTTPException, msgspec.DecodeError):
+        connection.close()  # The next request opens it again.
