@@ -5,5 +5,6 @@
 - **Cause.** `runpy` ran the script again in the trainer's process, where its modules stayed imported.
 - **Fix.** Each call starts a new interpreter. The model and the result pass through a memory file.
 - **Rejected, without measuring.** Replacing the trainer's process after a lease leaves the bug among the members of a merged lease. A fork inherits NumPy's random state, and the thread pools and CUDA context of whatever `job.py` has used.
+- **A wrong guess.** The first version wrote no bytecode at all, so where none was installed, each lease compiled PyTorch again. Installed packages are now cached, as for a trainer's spawned workers.
 - **Test.** `agent/test_nvflare_runner.py::test_each_call_imports_the_scripts_modules_in_a_new_process`, which failed before.
 - **Cost.** Each lease repeats the script's imports, as under NVFlare, and holds one more copy of the model.

@@ -56,6 +56,20 @@ flare.send(flare.FLModel(params=params, metrics={"process_id": os.getpid()}))
     assert first.scalars["process_id"] != second.scalars["process_id"]
 
 
+def test_only_installed_packages_get_cached_bytecode(tmp_path, monkeypatch):
+    """Each lease would compile PyTorch again, and a cached helper could hide its replacement."""
+    monkeypatch.delenv("PYTHONDONTWRITEBYTECODE", raising=False)
+    monkeypatch.delenv("PYTHONPYCACHEPREFIX", raising=False)
+    (packages := tmp_path / "site-packages").mkdir()
+    monkeypatch.syspath_prepend(packages)
+    for path in (packages / "installed.py", tmp_path / "helper.py"):
+        path.touch()
+
+    train_model(create_runner(tmp_path, "import helper, installed\n" + SEND), tmp_path)
+
+    assert [x.name.partition(".")[0] for x in tmp_path.rglob("*.pyc")] == ["installed"]
+
+
 def test_script_may_set_process_wide_state_in_each_call(tmp_path):
     source = "import multiprocessing\nmultiprocessing.set_start_method('spawn')\n" + SEND
     runner = create_runner(tmp_path, source)

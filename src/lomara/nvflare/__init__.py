@@ -25,9 +25,6 @@ from lomara.trainer import EvaluationResult, Model, TaskContext, TrainResult
 
 __all__ = ["ScriptRunner"]
 
-# -B: cached bytecode would hide a replacement that keeps a file's size and modification second.
-_INTERPRETER_ARGUMENTS = ("-P", "-B", "-u", "-m", "lomara.nvflare")
-
 
 class ScriptRunner:
     """A trainer. `script_args` may have the fields of TaskContext: "--lr {config[rate]}"."""
@@ -82,7 +79,7 @@ class ScriptRunner:
         )
         with open(create_memory_file("nvflare-exchange"), "w+b") as file:
             write_message(file, request)
-            command = [sys.executable, *_INTERPRETER_ARGUMENTS, str(file.fileno())]
+            command = [sys.executable, "-P", "-u", "-m", "lomara.nvflare", str(file.fileno())]
             exit_status = subprocess.run(command, pass_fds=[file.fileno()]).returncode
             file.seek(0)
             try:

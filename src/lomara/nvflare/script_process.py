@@ -26,6 +26,7 @@ from nvflare.fuel.data_event.data_bus import DataBus
 
 from lomara.agent.training.execution import get_error_type
 from lomara.agent.training.naming import watch_optimizers
+from lomara.agent.training.sources import limit_bytecode_caching
 from lomara.agent.work import WorkError
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.tensors import Array
@@ -76,6 +77,7 @@ def write_message(file: IO[bytes], message: ScriptRequest | ScriptResult | Scrip
 
 def serve_request(descriptor: int) -> None:
     os.set_inheritable(descriptor, False)
+    limit_bytecode_caching()
     process_id = os.getpid()
     with open(descriptor, "r+b", closefd=False) as file, contextlib.ExitStack() as checks:
         file.seek(0)

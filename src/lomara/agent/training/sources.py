@@ -103,7 +103,7 @@ class _LoadLog:
         return entries
 
 
-def _limit_bytecode_caching() -> None:
+def limit_bytecode_caching() -> None:
     """Cache only installed packages, which each new worker would otherwise compile again.
 
     Cached bytecode would hide a replacement that keeps a file's size and modification second.
@@ -119,7 +119,7 @@ def _limit_bytecode_caching() -> None:
 
 def join_load_log(path: str, file_id: tuple[int, int]) -> None:
     """Record a spawned worker's modules in the log at `path`, if it has that device and inode."""
-    _limit_bytecode_caching()
+    limit_bytecode_caching()
     status = os.stat(path)
     if (status.st_dev, status.st_ino) == file_id:
         log = _LoadLog(os.open(path, os.O_RDWR), path)
