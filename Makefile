@@ -18,7 +18,7 @@ install: $(VENV)/.server-installed
 # The same with the test tools.
 install-dev: $(VENV)/.dev-installed
 
-# The same with PyTorch, Flower and Transformers, whose tests are otherwise skipped.
+# The same with PyTorch, Flower, NVFlare, MLflow and Transformers, whose tests are otherwise skipped.
 install-all: $(VENV)/.all-installed
 
 demo: install
@@ -58,6 +58,7 @@ lint: install-all
 # Needs uv. Flower's narrow version ranges decide the pins of the packages that both use.
 constraints:
 	uv pip compile pyproject.toml --extra server --extra dev --extra flower --extra examples \
+		--extra mlflow --extra nvflare \
 		--universal --python-version 3.11 --no-header --no-annotate --quiet --output-file constraints.txt
 
 $(BIN)/python:
@@ -74,5 +75,6 @@ $(VENV)/.dev-installed: $(VENV)/.server-installed
 	touch $@
 
 $(VENV)/.all-installed: $(VENV)/.dev-installed
-	$(PIP_INSTALL) -e '.[server,dev,examples,flower,torch]' torch==2.13.0
+	$(PIP_INSTALL) -e '.[server,dev,examples,flower,mlflow,nvflare,torch]' \
+		torch==2.13.0 accelerate==1.16.0
 	touch $@

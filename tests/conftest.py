@@ -1,8 +1,9 @@
 """The number of parallel test workers, and fixtures that start real clusters."""
 
 import contextlib
+import os
 import tempfile
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Generator, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -15,6 +16,13 @@ from lomara.simulation.faults.injector import FaultInjector, run_cluster
 
 # A test's cluster and fleet are about 15 processes, whose failure detectors run in real time.
 CORES_PER_TEST_WORKER = 2
+# The reasons for a skip that no installation removes. LOMARA_FORBID_SKIPS fails any other.
+ALLOWED_SKIP_REASONS = (
+    "LOMARA_ETCD is not of the series",
+    "this checkout has no history",
+    "it does not keep a refused chain",
+    "needs IPv6",
+)
 
 
 def pytest_xdist_auto_num_workers(config: pytest.Config) -> int:
@@ -27,6 +35,25 @@ def pytest_xdist_auto_num_workers(config: pytest.Config) -> int:
 def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
     """Start with the longest files, each of which occupies one worker."""
     items.sort(key=lambda item: item.path.parent.name != "deterministic")
+
+
+def fail_forbidden_skip(report: pytest.CollectReport | pytest.TestReport) -> None:
+    if report.skipped and not hasattr(report, "wasxfail") and os.getenv("LOMARA_FORBID_SKIPS"):
+        _, _, reason = report.longrepr
+        if not any(allowed in reason for allowed in ALLOWED_SKIP_REASONS):
+            report.outcome, report.longrepr = "failed", f"LOMARA_FORBID_SKIPS is set. {reason}"
+
+
+@pytest.hookimpl(wrapper=True, tryfirst=True)
+def pytest_make_collect_report() -> Generator[None, pytest.CollectReport, pytest.CollectReport]:
+    fail_forbidden_skip(report := (yield))
+    return report
+
+
+@pytest.hookimpl(wrapper=True, tryfirst=True)
+def pytest_runtest_makereport() -> Generator[None, pytest.TestReport, pytest.TestReport]:
+    fail_forbidden_skip(report := (yield))
+    return report
 
 
 @pytest.fixture(autouse=True)

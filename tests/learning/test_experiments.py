@@ -130,3 +130,24 @@ def test_export_replaces_the_earlier_mlflow_run(client, tmp_path):
         x.step: x.value for x in tracking.get_metric_history(run.info.run_id, "evaluation/loss")
     }
     assert history[2] == pytest.approx(0.4)
+
+
+def test_mlflow_run_has_the_best_versions_settings_and_recorded_times(client, tmp_path):
+    mlflow = pytest.importorskip("mlflow")
+    uri = f"sqlite:///{tmp_path}/mlflow.db"
+    tracking = mlflow.MlflowClient(uri)
+    tracking.create_experiment("tenant", str(tmp_path))
+    keys = {"best_metric": "loss", "evaluation_box_count": 3, "config": {"optimum": 1.0}}
+    client.submit_task(create_spec("changed", max_versions=1, **keys), ZERO_MODEL)
+    client.wait_for_task("changed", timeout_seconds=60)
+    client.update_task("changed", {"max_versions": 2, "config": {"optimum": 0.9}})
+    task = client.wait_for_task("changed", timeout_seconds=60)
+
+    run = tracking.get_run(client.export_mlflow("changed", uri))
+
+    assert (run.data.tags["best_version"], run.data.params["config.optimum"]) == ("1", "1.0")
+    assert json.loads(run.data.tags["changes"]) == [[2, task.changes[0].changes]]
+    times = [round(1000 * x.publish_wall_time) for x in client.list_versions("changed")]
+    history = tracking.get_metric_history(run.info.run_id, "round/update_count")
+    assert [x.timestamp for x in history] == times[1:]
+    assert (run.info.start_time, run.info.end_time) == (times[0], times[-1])
