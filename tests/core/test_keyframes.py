@@ -89,3 +89,20 @@ def test_first_download_is_planned_as_a_keyframe_and_proves_no_cache(scenario):
     estimates.record_release(lease, Release(lease.id, "uploaded", download_bytes=PATCH_BYTES))
 
     assert estimates.estimate_seconds("a", downlink_mbps=8) == pytest.approx(PATCH_BYTES / 1e6)
+
+
+@pytest.mark.parametrize(
+    ("cluster_version", "error_type", "is_dropped"),
+    [(5, "invalid_tensors", True), (5, "no_samples", False), (4, "invalid_tensors", False)],
+)
+def test_keyframe_that_trains_to_invalid_tensors_is_replaced_by_the_exact_model(
+    scenario, cluster_version, error_type, is_dropped
+):
+    scenario.state.cluster_version = cluster_version
+    lease = scenario.grant_lease("a")
+
+    scenario.report(link.BoxSent(Release(lease.id, "failed", error_type=error_type)))
+
+    exact_id = scenario.state.tasks["task"].versions[0].model_id
+    expected_id = exact_id if is_dropped else scenario.keyframe.model.id
+    assert scenario.grant_lease("b").model_id == expected_id

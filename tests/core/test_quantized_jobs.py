@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 from support.scenario import FAMILY, WORKER, Scenario
 from support.scheduled_scenario import ScheduledScenario
+from support.task_changes import get_terms
 
 from lomara.core import commands
 from lomara.core.leases.lifecycle import find_lease
@@ -170,3 +171,14 @@ def test_advice_is_given_only_if_transfers_dominate(keys, expected_texts):
     assert bool(advice) == bool(expected_texts)
     assert all(text in advice for text in expected_texts), advice
     assert ("round_seconds" in advice) == (keys == {})
+
+
+@pytest.mark.parametrize(("cluster_version", "expected"), [(4, False), (5, True)])
+def test_exact_statistics_of_int8_wait_until_every_worker_accepts_them(cluster_version, expected):
+    scenario = Scenario()
+    scenario.state.cluster_version = cluster_version
+    scenario.submit(encoding="int8")
+
+    terms = get_terms(scenario, GrantWriter(scenario.state), scenario.grant("a"))
+
+    assert terms.has_exact_statistics is expected

@@ -115,3 +115,15 @@ def test_private_update_is_clipped_after_decoding(client):
     # The noise of rounding takes most of clip_norm, so the mean is far under 100 / sqrt(SIZE).
     assert 0.02 < tensors["weight"].mean() < 0.08
     assert len(set(get_upload_bytes(client, "private").values())) == 1
+
+
+def test_int8_task_publishes_the_statistic_of_a_small_channel(client):
+    config = {f"{box}_step": [5000.0, 0.25] for box in BOX_NAMES}
+    model = {"weight": np.zeros(2, np.float32), "norm.running_var": np.ones(2, np.float32)}
+    keys = {"encoding": "int8", "max_versions": 1, "max_update_norm": 1e5}
+    client.submit_task(create_spec("statistics", config=config, **keys), model)
+
+    wait_for_steps(client, "statistics")
+
+    variances = client.pull_model("statistics", 1).to_numpy()["norm.running_var"]
+    assert variances.tolist() == [5001, 1.25]

@@ -7,7 +7,7 @@ from lomara.trainer import EvaluationResult, Model, TaskContext, TrainResult
 
 def train(model: Model, context: TaskContext) -> TrainResult:
     box, config = context.data_options["box"], context.config
-    step = config.get(f"{box}_step", 1.0) * np.prod(config.get("factors", 1.0))
+    step = np.multiply(config.get(f"{box}_step", 1.0), np.prod(config.get("factors", 1.0)))
     if context.base_version >= config.get("jump_version", 0):
         step *= config.get(f"{box}_jump", config.get("jump", 1.0))
     trained = {name: (tensor + step).astype(tensor.dtype) for name, tensor in model.items()}

@@ -101,7 +101,7 @@ def plan_blocks(
                 "invalid", f"the summand has no tensor {source_name!r} of shape {target.shape}"
             )
         scale_offset = None
-        if scales is not None and name in get_scale_ranges(model_layout):
+        if scales is not None and source.dtype == "I8" and name in get_scale_ranges(model_layout):
             scale_offset = scales.start + 4 * get_scale_ranges(model_layout)[name].start
         span = _create_span(source, target, scale_offset, model_layout.tensors[name].dtype)
         spans.append(span._replace(task=head_tasks[name]) if name in head_tasks else span)

@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Iterable
+from functools import lru_cache
 from typing import NamedTuple
 
 import numpy as np
@@ -28,10 +29,15 @@ from lomara.protocol.tensors import (
     view_tensor,
 )
 from lomara.protocol.tensors.dtypes import is_integer
-from lomara.protocol.tensors.layout import format_names, get_header_size, view_components
+from lomara.protocol.tensors.layout import (
+    LAYOUT_CACHE_SIZE,
+    format_names,
+    get_header_size,
+    view_components,
+)
 from lomara.protocol.tensors.norms import sum_block_squares, sum_squares
 from lomara.protocol.tensors.quantized import read_declared_norm
-from lomara.protocol.tensors.updates import SCALES_TENSOR, get_scale_ranges
+from lomara.protocol.tensors.updates import SCALES_TENSOR, list_quantized_tensors
 
 
 class ValidatedUpdate(NamedTuple):
@@ -49,9 +55,15 @@ class NormLimitError(LomaraError):
         super().__init__("invalid", f"{description}; {self.detail}")
 
 
+@lru_cache(maxsize=LAYOUT_CACHE_SIZE)
+def _get_widest_layout(model_layout: Layout, encoding: Encoding) -> Layout:
+    """A ticket names no statistics, so any tensor of an int8 update may be exact."""
+    return get_update_layout(model_layout, encoding, frozenset(model_layout.tensors))
+
+
 def get_max_update_size(model_layout: Layout, encoding: Encoding) -> int:
     """Return the size of the largest valid update. Other writers may format a longer header."""
-    layout = get_update_layout(model_layout, encoding)
+    layout = _get_widest_layout(model_layout, encoding)
     return layout.size + len(layout.header)
 
 
@@ -70,7 +82,7 @@ def validate_update(
     model's tensors, and repeats no text from the update.
     """
     try:
-        layout = _parse_update_layout(update, get_update_layout(model_layout, encoding))
+        layout = _parse_update_layout(update, model_layout, encoding)
     except LomaraError:
         _check_digest(compute_digest(update), expected_digest)
         raise
@@ -130,7 +142,8 @@ def _check_digest(digest: str, expected_digest: str | None) -> None:
         raise LomaraError("corrupt", f"the update's digest {digest} differs from the declared one")
 
 
-def _parse_update_layout(update: Buffer, expected: Layout) -> Layout:
+def _parse_update_layout(update: Buffer, model_layout: Layout, encoding: Encoding) -> Layout:
+    expected = get_update_layout(model_layout, encoding)
     if len(update) == expected.size and bytes(update[: len(expected.header)]) == expected.header:
         return expected
     malformed = LomaraError(
@@ -150,9 +163,10 @@ def _parse_update_layout(update: Buffer, expected: Layout) -> Layout:
         raise LomaraError("invalid", f"the update has {len(undeclared)} undeclared tensors")
     if layout.metadata:
         raise LomaraError("invalid", "the update has metadata; only tensors are allowed")
+    widest = _get_widest_layout(model_layout, encoding).tensors
     for name, entry in expected.tensors.items():
         actual = layout.tensors[name]
-        if (actual.dtype, actual.shape) != (entry.dtype, entry.shape):
+        if actual.dtype not in (entry.dtype, widest[name].dtype) or actual.shape != entry.shape:
             raise LomaraError(
                 "invalid",
                 f"tensor {name!r} of the update is {actual.dtype} with shape {actual.shape}; "
@@ -188,7 +202,7 @@ def _find_largest_tensor(update: Buffer, layout: Layout, model_layout: Layout) -
     }
     if SCALES_TENSOR in layout.tensors:
         scales = view_tensor(update, layout.tensors[SCALES_TENSOR])
-        for name, indices in get_scale_ranges(model_layout).items():
+        for name, indices in list_quantized_tensors(model_layout, layout).items():
             values[name] = scales[indices.start : indices.stop]
     squares = {name: sum_squares(array) for name, array in values.items()}
     return max(squares, key=lambda name: (math.isnan(squares[name]), squares[name]))

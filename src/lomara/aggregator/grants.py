@@ -58,6 +58,7 @@ def create_grant(
         ticket=context.issue_ticket(ticket, lease),
         buffer_tensors=terms.buffer_tensors,
         head_buffer_tensors=terms.head_buffer_tensors,
+        has_exact_statistics=terms.has_exact_statistics,
         commit_wall_time=context.link.frame_wall_time,
         slices=lease.slices,
         is_uplink_fixed=terms.is_uplink_fixed,

@@ -154,10 +154,10 @@ class RoundAggregator:
             model = await threads.run(compose_model, models, order.members, trunk)
             blob = await self._store(model, order.job)
         composed, layout = JobComposed(order.job, order.round_id, blob), parse_layout(model)
+        names = list_statistic_names(
+            layout.tensors, order.members, order.buffer_tensors, order.head_buffer_tensors
+        )
         if order.encoding == "quantized":
-            names = list_statistic_names(
-                layout.tensors, order.members, order.buffer_tensors, order.head_buffer_tensors
-            )
             composed.quantized_size = measure_quantized_size(layout, names)
             if order.needs_keyframe:
                 allocate = self._context.buffers.allocate
@@ -165,7 +165,7 @@ class RoundAggregator:
                 blobs = [await self._store(file, order.job) for file in files]
                 composed.keyframe = StoredKeyframe(*blobs)
         elif order.encoding is not None:
-            composed.update_bytes = get_update_layout(layout, order.encoding).size
+            composed.update_bytes = get_update_layout(layout, order.encoding, frozenset(names)).size
         return composed
 
     async def _produce_version(

@@ -76,6 +76,19 @@ def bounds_model_norm(state: ClusterState) -> bool:
     return _has_version_5(state)
 
 
+# Lossy encodings.
+
+
+def accepts_exact_statistics(state: ClusterState) -> bool:
+    """Whether an `int8` update may have exact tensors, which a worker of 0.5.0 rejects."""
+    return _has_version_5(state)
+
+
+def drops_keyframe_on_failure(state: ClusterState) -> bool:
+    """Whether a job drops its keyframe once a lease of it has given invalid tensors."""
+    return _has_version_5(state)
+
+
 # Sums of sites with min_sum_size.
 
 

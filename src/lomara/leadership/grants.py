@@ -8,7 +8,11 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from lomara.core.blobs import get_blob
-from lomara.core.compatibility import accepts_base_scalars, has_own_head_rules
+from lomara.core.compatibility import (
+    accepts_base_scalars,
+    accepts_exact_statistics,
+    has_own_head_rules,
+)
 from lomara.core.jobs.composition import combine_specs, list_scalars
 from lomara.core.jobs.members import find_head_patterns, list_buffer_tensors
 from lomara.core.jobs.patches import list_lease_patches
@@ -139,6 +143,7 @@ def _create_terms(state: ClusterState, lease: Lease) -> LeaseTerms:
         max_sample_counts=limits if len(set(limits)) > 1 else (),
         head_buffer_tensors=find_head_patterns(state, spec, tasks),
         pools_head_work=has_own_head_rules(state),
+        has_exact_statistics=accepts_exact_statistics(state),
     )
 
 

@@ -294,6 +294,7 @@ class Grant(Message, tag="grant"):
     memory_mb: int = 0
     gpus: int = 0
     head_buffer_tensors: HeadPatterns | None = None
+    has_exact_statistics: bool = False  # An `int8` update should send them exact.
 
     @property
     def resources(self) -> Resources:

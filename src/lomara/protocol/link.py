@@ -400,6 +400,7 @@ class LeaseTerms(Record):
     local: LocalTensors | None = None
     head_buffer_tensors: HeadPatterns | None = None
     pools_head_work: bool = False  # Every node accepts SumMember.member_work_fractions.
+    has_exact_statistics: bool = False  # Every worker accepts exact tensors in an `int8` update.
 
 
 class LeaseOrder(Record):

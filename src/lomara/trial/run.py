@@ -180,6 +180,7 @@ class Trial:
             bulk_address="",
             ticket="",
             buffer_tensors=model.optimizer.buffer_tensors,
+            has_exact_statistics=True,
             privacy=spec.privacy,
             tensor_orders=list_tensor_orders([spec]),
             quantization=model.quantization if train else None,

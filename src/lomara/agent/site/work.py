@@ -52,6 +52,7 @@ from lomara.protocol.tensors import (
     serialize_tensors,
 )
 from lomara.protocol.tensors.clipping import clip_update, iterate_clipped_parts
+from lomara.protocol.tensors.normalization import list_statistic_names
 from lomara.protocol.tensors.quantized import read_chunks
 from lomara.protocol.uplink import MIN_UPDATE_FRACTIONS
 from lomara.protocol.values import BASE_SCALARS_MARKER, BYTES_PER_MEGABIT, SLOW_IMPORT_ERROR
@@ -316,12 +317,19 @@ class TrainerWork:
             measure_affinity=self._measure_affinity,
             buffer_tensors=grant.buffer_tensors,
             head_buffer_tensors=grant.head_buffer_tensors,
+            has_exact_statistics=grant.has_exact_statistics,
             frozen_path=None if self._frozen_path is None else str(self._frozen_path),
         )
 
     def _check_header(self) -> None:
         """Require the one header that the base model implies, which leaves no room for text."""
-        layout = get_update_layout(parse_layout(map_file(self._model_path)), self._grant.encoding)
+        grant, model_layout = self._grant, parse_layout(map_file(self._model_path))
+        exact_names = set[str]()
+        if grant.encoding == "int8" and grant.has_exact_statistics:
+            exact_names = list_statistic_names(
+                model_layout.tensors, grant.members, grant.buffer_tensors, grant.head_buffer_tensors
+            )
+        layout = get_update_layout(model_layout, grant.encoding, frozenset(exact_names))
         content = map_file(self._files.directory / UPDATE_FILE_NAME)
         if len(content) != layout.size or content[: len(layout.header)] != layout.header:
             raise WorkError("invalid_tensors")

@@ -50,6 +50,7 @@ class WorkRequest(Struct, kw_only=True):
     devices: tuple[str, ...] = ()
     work_bounds: WorkBounds | None = None  # None: the update is not normalized for its work.
     head_buffer_tensors: HeadPatterns | None = None
+    has_exact_statistics: bool = False
 
 
 class UpdateSummary(Struct):

@@ -84,6 +84,7 @@ def _write_dense_update(
         residual,
         statistic_names,
         work_fraction=work_fraction,
+        has_exact_statistics=request.has_exact_statistics,
         allocate_update=partial(_create_mapped_file, directory / UPDATE_FILE_NAME),
         allocate_residual=partial(_create_mapped_file, residual_path),
     )

@@ -4,6 +4,7 @@ It only saves bytes. The first round's deltas are added to the exact model, so i
 """
 
 from lomara.core.blobs import add_blob, release_blob
+from lomara.core.compatibility import drops_keyframe_on_failure
 from lomara.core.context import Context
 from lomara.core.jobs.demand import get_latest_version
 from lomara.core.state import ClusterState, Job, StoredPatch
@@ -30,3 +31,12 @@ def release_keyframe(context: Context, job: Job) -> None:
     """Its patch stays in the chain while later patches follow it."""
     release_blob(context, job.keyframe_id)
     job.keyframe_id = None
+
+
+def drop_failed_keyframe(context: Context, job: Job, model_id: str) -> None:
+    """A lease of model_id has trained to invalid tensors, which the rounding may have caused."""
+    # The order for a sealed round's patch already names its base.
+    is_droppable = model_id == job.keyframe_id and job.sealed_round is None
+    if is_droppable and drops_keyframe_on_failure(context.state):
+        release_keyframe(context, job)
+        context.mark_job(job)

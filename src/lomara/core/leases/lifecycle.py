@@ -13,6 +13,7 @@ from lomara.core.evaluations.panels import NO_SAMPLES_ERROR, commit_empty_result
 from lomara.core.evaluations.retries import record_missing_result
 from lomara.core.evaluations.state import VersionKey
 from lomara.core.jobs.demand import get_latest_version
+from lomara.core.jobs.keyframes import drop_failed_keyframe
 from lomara.core.jobs.patches import record_patch_count
 from lomara.core.jobs.quantization import choose_lease_quantization, count_upload_bytes
 from lomara.core.leases.elastic import select_lease_bounds
@@ -341,6 +342,9 @@ def release_lease(
         if release.error_type == "no_samples":
             for job in get_lease_jobs(state, lease):
                 record_empty_box(context, job, lease.box)
+        elif release.error_type == "invalid_tensors":
+            for job in get_lease_jobs(state, lease):
+                drop_failed_keyframe(context, job, lease.model_id)
         decide_lease(context, lease, "lease_ended")
     elif not is_open:
         _remove_lease(context, lease)

@@ -17,7 +17,12 @@ from lomara.protocol.tensors.quantized import (
     read_chunks,
 )
 from lomara.protocol.tensors.quantizer import encode_exact_chunk
-from lomara.protocol.tensors.updates import QUANTIZATION_GROUP_SIZE, SCALES_TENSOR, get_scale_ranges
+from lomara.protocol.tensors.updates import (
+    QUANTIZATION_GROUP_SIZE,
+    SCALES_TENSOR,
+    get_scale_ranges,
+    list_quantized_tensors,
+)
 
 # A worker checks the norm again, with other rounding errors.
 _NORM_MARGIN = 1e-4
@@ -28,9 +33,9 @@ def clip_update(update: Buffer, model_layout: Layout, clip_norm: float) -> bool:
 
     Return whether it was scaled.
     """
-    entries = parse_layout(update).tensors
+    layout = parse_layout(update)
+    entries, quantized = layout.tensors, list_quantized_tensors(model_layout, layout)
     is_quantized = SCALES_TENSOR in entries
-    quantized = get_scale_ranges(model_layout) if is_quantized else {}
     scaled: list[Array] = []  # The update is linear in these.
     groups: list[Array] = []  # For each tensor, the sum of its squared levels for each scale.
     for name, entry in sorted(model_layout.tensors.items()):
@@ -39,6 +44,8 @@ def clip_update(update: Buffer, model_layout: Layout, clip_norm: float) -> bool:
             values[:] = 0
         elif name not in quantized:
             scaled.append(values)
+            if is_quantized:  # Any scales of an exact tensor are unused.
+                groups.append(np.zeros(len(get_scale_ranges(model_layout).get(name, ()))))
         else:
             for block in _iterate_blocks(values):  # BLOCK_SIZE is a multiple of the group size.
                 starts = np.arange(0, block.size, QUANTIZATION_GROUP_SIZE)

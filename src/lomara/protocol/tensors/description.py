@@ -74,8 +74,11 @@ def describe_model(model: Buffer, spec: TaskSpec, whole_model: Buffer | None = N
         )
         _check_ties(naming.ties, spec)
     _check_patterns("variance_tensors", spec.variance_tensors or (), layout)
+    statistics = find_unnamed_statistics(whole_model, spec)
+    patterns = (*buffer_tensors, *statistics.means, *statistics.variances)
+    statistic_names = frozenset(name for name in layout.tensors if is_statistic(name, patterns))
     info = ModelInfo(
-        update_bytes=get_update_layout(layout, spec.encoding).size,
+        update_bytes=get_update_layout(layout, spec.encoding, statistic_names).size,
         parameter_count=parameter_count,
         has_declared_order=naming.is_ordered or len(naming.names) == 1,
         names_digest=compute_names_digest(naming.names),
@@ -85,15 +88,14 @@ def describe_model(model: Buffer, spec: TaskSpec, whole_model: Buffer | None = N
         earlier_digests=list_earlier_digests(model),
         norm=compute_model_norm(model),
     )
-    statistics = find_unnamed_statistics(whole_model, spec)
     info.mean_tensors, info.variance_tensors, info.has_unknown_statistics = statistics
-    patterns = (*buffer_tensors, *info.mean_tensors, *info.variance_tensors)
-    statistic_names = {name for name in layout.tensors if is_statistic(name, patterns)}
     info.quantized_size = measure_quantized_size(layout, statistic_names)
     info.warnings = tuple(warnings) if spec.max_versions != 0 else ()
     if spec.merge_family is not None:
         trunk = _get_trunk_types(layout, spec)
-        info.trunk_update_bytes = get_update_layout(create_layout(trunk), spec.encoding).size
+        trunk_layout = create_layout(trunk)
+        trunk_update = get_update_layout(trunk_layout, spec.encoding, statistic_names)
+        info.trunk_update_bytes = trunk_update.size
         info.trunk_signature = compute_digest(msgspec.json.encode(sorted(trunk.items())))
         entries = [layout.tensors[name] for name in sorted(trunk)]
         info.trunk_digest = compute_digest(*(memoryview(model)[x.start : x.end] for x in entries))
@@ -102,7 +104,7 @@ def describe_model(model: Buffer, spec: TaskSpec, whole_model: Buffer | None = N
             for name, entry in layout.tensors.items()
             if name not in trunk
         }
-        info.trunk_quantized_size = measure_quantized_size(create_layout(trunk), statistic_names)
+        info.trunk_quantized_size = measure_quantized_size(trunk_layout, statistic_names)
         info.trunk_header_bytes = _measure_headers(trunk, "", patterns)
         info.head_header_bytes = _measure_headers(head, f"{spec.name}/", patterns)
         member_entry = encode_member_naming(layout, Member(spec.name))

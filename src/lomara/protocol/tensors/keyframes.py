@@ -30,6 +30,7 @@ from lomara.protocol.tensors.patches import (
 MIN_ROUNDED_SIZE = 4096  # In elements. Smaller tensors are exact.
 _LEVELS_PER_MEDIAN = 16  # The median magnitude is 16 to 32 steps.
 _MAX_SAMPLE_SIZE = 1 << 14
+_MIN_SLICE_SIZE = 8  # Fewer values can all be small by chance.
 
 
 def choose_keyframe_steps(model: Buffer, exact_names: Collection[str]) -> dict[str, float]:
@@ -45,7 +46,8 @@ def choose_keyframe_steps(model: Buffer, exact_names: Collection[str]) -> dict[s
 def _choose_step(values: Array, entry: TensorEntry) -> float:
     """Return 0 if the tensor must stay exact, as one with an attention mask's huge values."""
     with np.errstate(invalid="ignore"):
-        largest = max(abs(float(values.max())), abs(float(values.min())))
+        low, high = float(values.min()), float(values.max())
+    largest = max(abs(high), abs(low))
     if largest == 0:
         return 1.0
     # The multiplier is a prime, so the indices cover all rows and columns.
@@ -54,11 +56,43 @@ def _choose_step(values: Array, entry: TensorEntry) -> float:
     sample = sample[sample > 0]
     if not (sample.size and largest < MAX_VALUES[entry.dtype] / 2):
         return 0.0
-    step = math.ldexp(0.5, math.frexp(np.median(sample) / _LEVELS_PER_MEDIAN)[1])
-    if np.array_equal(sample, np.rint(sample)):  # Indices or counts.
-        step = min(step, 1.0)
+    if low < 0 < high:
+        smallest = _measure_smallest_slice(values.reshape(entry.shape))
+    else:  # A network may divide by such values, so each keeps its relative precision.
+        smallest = _find_smallest_magnitude(values)
+    if smallest >= 1 and np.array_equal(sample, np.rint(sample)):  # Indices or counts.
+        step = min(_compute_step(np.median(sample)), 1.0)
+    else:
+        step = _compute_step(min(np.median(sample), smallest))
     is_normal = step >= np.finfo(DTYPES[get_sum_dtype(entry.dtype)]).tiny
     return step if is_normal and largest / step <= MAX_LEVEL else 0.0
+
+
+def _compute_step(magnitude: float) -> float:
+    return math.ldexp(0.5 / _LEVELS_PER_MEDIAN, math.frexp(magnitude)[1])
+
+
+def _find_smallest_magnitude(values: Array) -> float:
+    """Zeros do not count."""
+    blocks = (values[start : start + CHUNK_SIZE] for start in range(0, values.size, CHUNK_SIZE))
+    return min(
+        float(np.abs(block[block != 0].astype(np.float64)).min(initial=math.inf))
+        for block in blocks
+    )
+
+
+def _measure_smallest_slice(tensor: Array) -> float:
+    """Return the least of the largest magnitudes of the nonzero slices along any axis.
+
+    A row or a column has its own scale if its feature does, as with inputs in raw units.
+    """
+    smallest = math.inf
+    for axis, extent in enumerate(tensor.shape):
+        if extent > 1 and tensor.size >= _MIN_SLICE_SIZE * extent:
+            slices = tensor.reshape(math.prod(tensor.shape[:axis]), extent, -1)
+            highs, lows = slices.max(axis=0).max(axis=1), slices.min(axis=0).min(axis=1)
+            smallest = min(smallest, _find_smallest_magnitude(np.maximum(highs, -lows)))
+    return smallest
 
 
 def _compute_levels(values: Array, step: float, dtype: str) -> Array:

@@ -33,6 +33,7 @@ from lomara.protocol.tensors.quantized import (
 from lomara.protocol.tensors.rate_allocation import (
     MAX_STRIDE,
     ChunkPlan,
+    ChunkStatistics,
     RateAllocator,
     measure_chunk,
 )
@@ -40,6 +41,9 @@ from lomara.protocol.tensors.updates import check_trained_tensors, compute_delta
 
 # Consecutive tensors share a chunk while they have at most this many values together.
 _MAX_SHARED_LENGTH = 2048
+# A rounded chunk has one step, so it is split where its tensors' mean magnitudes differ by more
+# than a ratio: the first of these whose headers fit max_bytes.
+_MAGNITUDE_RATIOS = (2.0, 4.0, 16.0, 256.0, 65536.0)
 # A chunk's headers, with those of a short compressed frame.
 _CHUNK_OVERHEAD_BYTES = CHUNK_HEADER.size + ROUNDED_HEADER.size + LEVELS_HEADER.size + 5
 # Every stream may use this many more bytes, so that a tiny model keeps its precision.
@@ -99,16 +103,41 @@ def _list_sources(
         yield from sources
 
 
+def _split_source(
+    source: _ChunkSource, magnitudes: Mapping[_Part, float], max_ratio: float
+) -> list[_ChunkSource]:
+    """A part that `magnitudes` lacks, such as one of zeros, may share any chunk."""
+    groups: list[list[_Part]] = [[]]
+    low, high = math.inf, 0.0
+    for part in source.parts:
+        if magnitude := magnitudes.get(part):
+            low, high = min(low, magnitude), max(high, magnitude)
+            if high > max_ratio * low:
+                groups.append([])
+                low = high = magnitude
+        groups[-1].append(part)
+    return [_ChunkSource(parts, source.exact_dtype) for parts in groups]
+
+
+def _measure_magnitudes(source: _ChunkSource, values: Array) -> dict[_Part, float]:
+    """Return the mean magnitude of each part's nonzero values, or 0 if it has none."""
+    starts = np.cumsum([0, *(part.end - part.start for part in source.parts[:-1])])
+    sums = np.add.reduceat(np.abs(values), starts, dtype=np.float64)
+    counts = np.add.reduceat(values != 0, starts, dtype=np.intp)
+    return dict(zip(source.parts, (sums / counts.clip(1)).tolist(), strict=True))
+
+
 def measure_quantized_size(
     model_layout: Layout, statistic_names: Container[str], *, is_sum: bool = False
 ) -> QuantizedSize:
     value_count, fixed_bytes = 0, STREAM_HEADER.size + _MIN_LEVEL_BYTES
     for source in _list_sources(model_layout, statistic_names, is_sum):
-        fixed_bytes += _CHUNK_OVERHEAD_BYTES
         if source.exact_dtype is None:
+            fixed_bytes += len(source.parts) * _CHUNK_OVERHEAD_BYTES
             value_count += source.length
         else:
             size = source.length * DTYPES[source.exact_dtype].itemsize
+            fixed_bytes += _CHUNK_OVERHEAD_BYTES
             fixed_bytes += size + size // 1024  # Incompressible data expands slightly.
     return QuantizedSize(value_count, fixed_bytes)
 
@@ -120,9 +149,15 @@ def encode_exact_chunk(values: Array, dtype: str) -> bytes:
 
 
 def encode_rounded_chunk(
-    values: Array, plan: ChunkPlan, generator: np.random.Generator
+    values: Array,
+    plan: ChunkPlan,
+    generator: np.random.Generator,
+    max_noise_factor: float | None = None,
 ) -> tuple[bytes, float]:
-    """Return the chunk, and the sum of squares of what it decodes to."""
+    """Return the chunk, and the sum of squares of what it decodes to.
+
+    A draw that has over max_noise_factor times the norm of `values` is scaled down to that.
+    """
     scale = float(np.float32(max(plan.stride * plan.step, _MIN_SCALE)))
     first_index = int(generator.integers(plan.stride))
     samples = values[first_index :: plan.stride] / np.float32(scale / plan.stride)
@@ -130,9 +165,13 @@ def encode_rounded_chunk(
     levels = np.trunc(samples)
     samples -= levels
     levels += np.copysign(generator.random(samples.size, np.float32) < np.abs(samples), samples)
+    square_sum = sum_block_squares(levels)
+    if max_noise_factor is not None and square_sum:
+        norm = float(np.linalg.norm(values.astype(np.float64)))  # float32 squares can underflow.
+        scale = min(scale, max_noise_factor * norm / math.sqrt(square_sum))
     header = CHUNK_HEADER.pack(values.size, ROUNDED_KIND)
     header += ROUNDED_HEADER.pack(plan.stride, first_index, scale)
-    return header + encode_levels(levels), scale**2 * sum_block_squares(levels)
+    return header + encode_levels(levels), scale**2 * square_sum
 
 
 class Quantizer:
@@ -149,21 +188,23 @@ class Quantizer:
     ) -> None:
         self._layout, self._read_components = model_layout, read_components
         self._sources = list(_list_sources(model_layout, statistic_names, is_sum))
-        self._exact_chunks: dict[int, bytes] = {}  # By index in _sources.
+        self._is_sum, self._max_stride = is_sum, MAX_STRIDE if allows_strides else 1
+        self._exact_chunks: dict[_Part, bytes] = {}  # By their first part.
+        self._statistics: dict[_Part, ChunkStatistics] = {}  # Of the chunks with one part.
+        self._magnitudes: dict[_Part, float] = {}  # Of the parts that may share a rounded chunk.
         self._square_sum = self._exact_square_sum = 0.0
-        statistics = []
-        for index, source in enumerate(self._sources):
+        for source in self._sources:
             values = self._read_values(source)
             square_sum = self._sum_squares(source, values)
             self._square_sum += square_sum
-            if source.exact_dtype is None:
-                row_length = self._get_row_length(source)
-                statistics.append(measure_chunk(values, row_length, self._get_importance(source)))
-            else:
+            if source.exact_dtype is not None:
                 self._exact_square_sum += square_sum
-                self._exact_chunks[index] = encode_exact_chunk(values, source.exact_dtype)
-        self._value_count = sum(item.length for item in statistics)
-        self._allocator = RateAllocator(statistics, MAX_STRIDE if allows_strides else 1)
+                self._exact_chunks[source.parts[0]] = encode_exact_chunk(values, source.exact_dtype)
+            elif len(source.parts) == 1:
+                self._statistics[source.parts[0]] = self._measure_source(source, values)
+            else:
+                self._magnitudes |= _measure_magnitudes(source, values)
+        self._value_count = sum(x.length for x in self._sources if x.exact_dtype is None)
 
     def encode(
         self,
@@ -184,18 +225,17 @@ class Quantizer:
     ) -> None:
         """Fill `output` with a stream of about that rate. Raise LomaraError if none fits."""
         generator = generator or np.random.default_rng()
-        rounded_count = len(self._sources) - len(self._exact_chunks)
-        overhead_bytes = STREAM_HEADER.size + rounded_count * _CHUNK_OVERHEAD_BYTES
-        overhead_bytes += sum(map(len, self._exact_chunks.values()))
         target_bytes = self._value_count * bits_per_parameter / 8 + _MIN_LEVEL_BYTES
+        sources = self._choose_sources(target_bytes, max_bytes)
+        allocator, overhead_bytes = self._create_allocator(sources), self._measure_overhead(sources)
         max_level_bytes = min(_SIZE_TOLERANCE * target_bytes, max_bytes - overhead_bytes)
         target_bytes = min(target_bytes, max_level_bytes / math.sqrt(_SIZE_TOLERANCE))
         bit_count, noise_factor = 8 * target_bytes, compute_noise_factor(bits_per_parameter)
         low_bit_count = low_bytes = 0.0  # Of an attempt that left too much of the target unused.
         damping = 1.0
         for attempt in range(_MAX_ATTEMPT_COUNT):
-            plans = self._allocator.plan_chunks(bit_count)
-            size = self._write_chunks(output, plans, noise_factor, generator)
+            plans = allocator.plan_chunks(bit_count)
+            size = self._write_chunks(output, sources, plans, noise_factor, generator)
             level_bytes = max(size - overhead_bytes, 1)
             # Clustered values take fewer bits than their histogram predicts.
             if attempt == 0 and _SIZE_TOLERANCE * level_bytes < target_bytes:
@@ -210,9 +250,35 @@ class Quantizer:
         if size > max_bytes:
             raise LomaraError("too_large", f"no quantized stream fits {max_bytes=}")
 
+    def _choose_sources(self, target_bytes: float, max_bytes: float) -> list[_ChunkSource]:
+        """The headers of further chunks take at most half of the levels' bytes."""
+        min_level_bytes = min(target_bytes, max_bytes - self._measure_overhead(self._sources)) / 2
+        for ratio in _MAGNITUDE_RATIOS:
+            sources = [y for x in self._sources for y in _split_source(x, self._magnitudes, ratio)]
+            if self._measure_overhead(sources) + min_level_bytes <= max_bytes:
+                return sources
+        return self._sources
+
+    def _measure_overhead(self, sources: list[_ChunkSource]) -> int:
+        """Return the size of a stream without its levels."""
+        header_bytes = (len(sources) - len(self._exact_chunks)) * _CHUNK_OVERHEAD_BYTES
+        return STREAM_HEADER.size + header_bytes + sum(map(len, self._exact_chunks.values()))
+
+    def _create_allocator(self, sources: list[_ChunkSource]) -> RateAllocator:
+        statistics = [
+            self._statistics.get(x.parts[0]) or self._measure_source(x, self._read_values(x))
+            for x in sources
+            if x.exact_dtype is None
+        ]
+        return RateAllocator(statistics, self._max_stride)
+
+    def _measure_source(self, source: _ChunkSource, values: Array) -> ChunkStatistics:
+        return measure_chunk(values, self._get_row_length(source), self._get_importance(source))
+
     def _write_chunks(
         self,
         output: BinaryIO,
+        sources: list[_ChunkSource],
         plans: list[ChunkPlan],
         noise_factor: float,
         generator: np.random.Generator,
@@ -220,10 +286,12 @@ class Quantizer:
         """Replace the content of `output`, and return its size."""
         remaining_plans, square_sum = iter(plans), self._exact_square_sum
         output.seek(STREAM_HEADER.size)
-        for index, source in enumerate(self._sources):
-            if (chunk := self._exact_chunks.get(index)) is None:
+        # The members' norms bound a sum's trunk and each of its heads, whatever norm it declares.
+        max_factor = noise_factor if self._is_sum else None
+        for source in sources:
+            if (chunk := self._exact_chunks.get(source.parts[0])) is None:
                 values, plan = self._read_values(source), next(remaining_plans)
-                chunk, chunk_square_sum = encode_rounded_chunk(values, plan, generator)
+                chunk, chunk_square_sum = encode_rounded_chunk(values, plan, generator, max_factor)
                 square_sum += chunk_square_sum
             output.write(chunk)
         size = output.truncate()

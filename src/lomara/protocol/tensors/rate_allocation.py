@@ -4,6 +4,9 @@ A chunk sends every stride-th value, rounded stochastically to a multiple of its
 `variance` and `bits` for rounding all of its values, it has the variance
 (stride - 1) * sum of squares + stride * variance, and bits / stride. Each chunk minimizes its
 variance plus one common price for each bit. See journal/update-codec.md.
+
+A variance counts relative to the square of its chunk's mean magnitude. Rescaling a model's layers
+can preserve its function, so a chunk of small values matters as much as one of large values.
 """
 
 import math
@@ -29,12 +32,15 @@ _POINTS_PER_BIN = 8
 # The range of the search for the price of a bit, relative to the sum of squares over the bits.
 _MIN_PRICE_OCTAVE, _MAX_PRICE_OCTAVE = -48, 16
 _SEARCH_ITERATION_COUNT = 10
+# The weight of the whole update's relative variance, beside 1 for those of its chunks. Limits apply
+# to the decoded norm, which would be erratic if the few values that dominate it were coarse.
+_NORM_WEIGHT = 1 / 16
 
 
 class ChunkStatistics(NamedTuple):
     length: int
     row_length: int  # The last extent of its tensor.
-    importance: float  # The factor of its variance in the total.
+    importance: float  # The factor of its relative variance in the total.
     unit: float  # The largest power of 2 that is no larger than its largest magnitude.
     histogram: Array  # Of the magnitudes below 2 * unit, in _BIN_COUNT bins.
 
@@ -140,12 +146,25 @@ def _interpolate_choices(below: _Choice, above: _Choice, bit_count: float) -> _C
     return _Choice(below.strides, steps, bit_count, variance)
 
 
+def _compute_variance_factors(histograms: Array, importances: Array, units: Array) -> Array:
+    """Return the factor in the total of each chunk's variance, which is in its unit squared."""
+    bin_squares, counts = _create_bin_tables().squares, histograms.sum(axis=1)
+    squares = histograms @ bin_squares
+    # Of the nonzero values. A chunk of zeros has no variance.
+    mean_magnitudes = np.where(counts, histograms @ np.sqrt(bin_squares), 1) / counts.clip(1)
+    relative_factors = importances / mean_magnitudes**2
+    norm_factors = units**2 / (units**2 @ squares + 1e-300)
+    factors: Array = relative_factors + _NORM_WEIGHT * (relative_factors @ squares) * norm_factors
+    return factors
+
+
 class RateAllocator:
     def __init__(self, chunks: Sequence[ChunkStatistics], max_stride: int = MAX_STRIDE) -> None:
         tables = _create_bin_tables()
         histograms = np.array([chunk.histogram for chunk in chunks]).reshape(-1, _BIN_COUNT)
         self._units = np.array([chunk.unit for chunk in chunks])
-        factors = np.array([chunk.importance * chunk.unit**2 for chunk in chunks])[:, None]
+        importances = np.array([chunk.importance for chunk in chunks])
+        factors = _compute_variance_factors(histograms, importances, self._units)[:, None]
         self._squares = histograms @ tables.squares[:, None] * factors
         self._variances = histograms @ tables.variances * factors
         self._energies = self._squares + self._variances + 1e-300

@@ -2,6 +2,7 @@
 
 With the int8 encoding, the float32 tensor SCALES_TENSOR holds one scale for each group of
 QUANTIZATION_GROUP_SIZE consecutive elements of each quantized tensor, in order of tensor name.
+A tensor may instead be exact, in its sum's dtype. Its scales are then unused.
 """
 
 from collections.abc import Callable, Container, Mapping
@@ -62,16 +63,33 @@ def get_scale_ranges(model_layout: Layout) -> dict[str, range]:
 
 
 @lru_cache(maxsize=LAYOUT_CACHE_SIZE)
-def get_update_layout(model_layout: Layout, encoding: Encoding) -> Layout:
-    """Return the layout that encode_update writes. Its size is the update's size on the wire."""
+def get_update_layout(
+    model_layout: Layout, encoding: Encoding, exact_names: frozenset[str] = frozenset()
+) -> Layout:
+    """Return the layout that encode_update writes. Its size is the update's size on the wire.
+
+    With the int8 encoding, the tensors in exact_names are not quantized.
+    """
     types = {
         name: TensorType(get_delta_dtype(entry.dtype, encoding), entry.shape)
         for name, entry in model_layout.tensors.items()
     }
     if encoding == "int8":
+        for name in exact_names & get_scale_ranges(model_layout).keys():
+            entry = model_layout.tensors[name]
+            types[name] = TensorType(get_sum_dtype(entry.dtype), entry.shape)
         scale_count = sum(map(len, get_scale_ranges(model_layout).values()))
         types[SCALES_TENSOR] = TensorType("F32", (scale_count,))
     return create_layout(types)
+
+
+def list_quantized_tensors(model_layout: Layout, update_layout: Layout) -> dict[str, range]:
+    """Return the part of get_scale_ranges that an update, or a sum, with update_layout uses."""
+    entries = update_layout.tensors
+    if SCALES_TENSOR not in entries:
+        return {}
+    ranges = get_scale_ranges(model_layout).items()
+    return {name: indices for name, indices in ranges if entries[name].dtype == "I8"}
 
 
 def encode_update(
@@ -82,6 +100,7 @@ def encode_update(
     statistic_names: Container[str] = (),
     *,
     work_fraction: float = 1.0,
+    has_exact_statistics: bool = False,
     allocate_update: Callable[[int], memoryview] = allocate_buffer,
     allocate_residual: Callable[[int], memoryview] = allocate_buffer,
 ) -> EncodedUpdate:
@@ -91,12 +110,15 @@ def encode_update(
     has no residual: its value replaces the earlier ones, and with them their rounding errors.
     Besides what it allocates for the two safetensors files, it needs only a few MB.
     The delta of each tensor but the integers and the statistics is divided by work_fraction.
+    Without has_exact_statistics, int8 loses the statistics of a tensor's smallest channels.
     """
     if encoding == "quantized":
         raise ValueError("encoding 'quantized' needs create_update_quantizer")
     model_layout = parse_layout(model)
     check_trained_tensors(model_layout, trained)
-    output = allocate_file(get_update_layout(model_layout, encoding), allocate_update)
+    exact_names = (x for x in model_layout.tensors if has_exact_statistics and x in statistic_names)
+    layout = get_update_layout(model_layout, encoding, frozenset(exact_names))
+    output = allocate_file(layout, allocate_update)
     residual_types = {
         name: TensorType(get_sum_dtype(entry.dtype), (entry.element_count,))
         for name, entry in model_layout.tensors.items()
@@ -108,7 +130,9 @@ def encode_update(
             allocate_file(create_layout(residual_types), allocate_residual)
         )
     encoded_tensors = {name: array.reshape(-1) for name, array in view_tensors(output).items()}
-    scale_ranges = get_scale_ranges(model_layout) if encoding == "int8" else {}
+    scale_ranges = list_quantized_tensors(model_layout, layout)
+    if encoding == "int8":
+        encoded_tensors[SCALES_TENSOR][:] = 0
     for name, entry in model_layout.tensors.items():
         base, carried = view_tensor(model, entry), (residual or {}).get(name)
         if name not in next_residual or (carried is not None and carried.size != base.size):
