@@ -17,6 +17,7 @@ and "Proof" that the journal shows two cases that no rule can tell apart, or a b
 | K45 | Cells divide a few contended boxes, and small tasks miss the share | `scheduling/test_small_cells.py::test_tasks_that_compete_for_forty_boxes_keep_their_shares` | Yes |
 | 4.4 | One aggregation exceeds the memory budget | `aggregator/test_rounds.py::test_one_aggregation_fits_the_memory_budget` | Yes |
 | 4.11 | A late box has no partners | `core/test_min_sum_size.py::test_last_box_has_partners_after_a_slow_box_of_another_site_vanishes` | Proof |
+| 11.7 | A box whose training metric is never finite decides the best version | `core/test_evaluation_record.py::test_round_with_another_box_of_the_site_than_the_non_finite_one_has_no_advantage` | On paper |
 | 13.15 | Short rounds drop a pooled site's updates | `deterministic/test_short_pooled_rounds.py::test_every_update_finds_partners` | Yes |
 | 16.14 | A small pooled sum shows its `int8` or 16-bit updates | `gateway/test_rounded_sums.py::test_sum_does_not_show_its_members` | Yes |
 | 7.89 | Rounds exceed `target_updates` | `scheduling/test_share.py::test_max_leases_keeps_rounds_near_target_updates` | Yes |

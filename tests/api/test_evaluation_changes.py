@@ -80,3 +80,16 @@ def test_closed_evaluation_is_reported_and_reopens_only_without_from_version():
     for box in "bc":
         run_evaluation_lease(scenario, box, 1.0)
     assert scenario.state.tasks["task"].status == "finished"
+
+
+@pytest.mark.parametrize(
+    ("max_versions", "expected"), [(0, "gets no mean of ['auc']"), (5, "gets no further one")]
+)
+def test_added_scalar_warns_of_the_results_that_a_version_will_lack(max_versions, expected):
+    scenario = Scenario()
+    scenario.submit(max_versions=max_versions, evaluation_box_count=3)
+    run_evaluation_lease(scenario, "a", 1.0)
+
+    change = update_task(create_call(scenario, "task", UpdateRequest({"scalars": ["auc"]}, None)))
+
+    assert sum(expected in warning for warning in change.response.warnings) == 1

@@ -175,3 +175,22 @@ def test_task_that_only_evaluates_finishes_with_a_box_without_rows_in_another_ce
 
     task = cells.root.state.tasks["task"]
     assert (task.status, get_result(task.versions[0])) == ("finished", (1.0, 8))
+
+
+@pytest.mark.parametrize("changes", [{"config": {"ward": "icu"}}, {"retain_versions": 2}], ids=str)
+def test_boxes_without_rows_are_asked_again_after_a_change_of_the_evaluation(cells, changes):
+    cells.submit(evaluation_box_count=9, max_versions=0)
+    cells.advance(1)
+    for cell in cells.cells:
+        for box in list_pending(cell):
+            send_release(cell, grant_evaluation(cell, box), "failed", "evaluate.no_samples")
+    cells.advance(10)
+    task = cells.root.state.tasks["task"]
+    assert (task.status, get_result(task.versions[0])) == ("finished", (None, 0))
+
+    cells.root.apply(commands.UpdateTask("task", changes, None))
+    for _ in range(3):
+        evaluate_pending(cells, lambda cell, number: 1.0)
+
+    expected = (1.0, 9) if "config" in changes else (None, 0)
+    assert (task.status, get_result(task.versions[0])) == ("finished", expected)

@@ -271,7 +271,9 @@ def test_no_mean_has_a_scalar_that_only_some_leases_declared(max_versions, befor
 
     version = scenario.state.tasks["task"].versions[0]
     assert version.evaluation_count == (1 if max_versions else 2)
-    assert version.evaluation_count == 1 or compute_means(version.evaluation) == {"loss": 1}
+    expected = {"loss": 1} | dict.fromkeys(before if max_versions else [], 1)
+    all_means = [version.evaluation, *(site.means for site in version.site_evaluations.values())]
+    assert [compute_means(means) for means in all_means] == [expected] * 2
 
 
 @pytest.mark.parametrize("boxes", ["a0 b0", "a0 a1"])
@@ -282,6 +284,19 @@ def test_round_that_a_box_without_a_finite_metric_missed_has_no_advantage(boxes)
     scenario.publish_round({first: 2.0, second: math.nan})
 
     assert scenario.get_best() == 2
+
+
+@pytest.mark.xfail(strict=True, reason="11.7")
+def test_round_with_another_box_of_the_site_than_the_non_finite_one_has_no_advantage():
+    scenario = PanelScenario("a0 a1 a2", target_updates=2)
+    for losses in (
+        {"a0": 4.0, "a2": math.nan},
+        {"a0": 3.0, "a1": 3.0},
+        {"a0": 2.0, "a2": math.nan},
+    ):
+        scenario.publish_round(losses)
+
+    assert scenario.get_best() == 3
 
 
 def test_extension_restarts_the_count_of_early_stopping():

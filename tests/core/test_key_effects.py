@@ -5,7 +5,9 @@ from unittest import mock
 import msgspec
 import pytest
 from support.api_calls import create_call
+from support.evaluations import grant_evaluation, run_evaluation_lease, send_release
 from support.lease_states import plan_orders
+from support.panels import PanelScenario
 from support.scenario import Scenario
 
 from lomara.client import Client
@@ -46,6 +48,13 @@ def update_task(scenario, from_version=None, **changes):
 def fork_task(scenario, reset_optimizer=False, **changes):
     spec = create_fork_spec(scenario.state.tasks["task"], "fork", changes)
     scenario.apply(commands.ForkTask("task", 1, spec, "fork-id", reset_optimizer))
+
+
+def compare_all_tasks(scenario):
+    content = msgspec.json.encode(list_results(create_call(scenario, "")))
+    client = mock.Mock(Client, session=mock.Mock())
+    client.session.call.return_value = msgspec.json.decode(content, type=TaskResultList)
+    return compare_tasks(client, [], None, None, "best")
 
 
 def test_every_key_is_classified():
@@ -176,13 +185,44 @@ def test_comparison_lists_the_settings_that_trained_each_version(cluster_version
     update_task(scenario, config={"rate": 0.9, "added": 1})
     publish_version(scenario, 3.0)
 
-    content = msgspec.json.encode(list_results(create_call(scenario, "")))
-    client = mock.Mock(Client, session=mock.Mock())
-    client.session.call.return_value = msgspec.json.decode(content, type=TaskResultList)
-
-    comparison = compare_tasks(client, [], None, None, "best")
+    comparison = compare_all_tasks(scenario)
 
     first = comparison.tasks[0]
     assert (first.task, first.version, first.settings["config.rate"]) == ("task", 1, expected)
     assert ("config.added" in first.settings) == (cluster_version == 4)
     assert any("config" in warning for warning in comparison.warnings) == (cluster_version == 4)
+
+
+def test_comparison_lists_the_settings_that_evaluated_version_0():
+    scenario, keys = Scenario(), {"max_versions": 0, "evaluation_box_count": 3}
+    for name, threshold in (("task", 70), ("other", 0.5)):
+        scenario.submit(name, best_metric="loss", config={"threshold": threshold}, **keys)
+    update_task(scenario, config={"threshold": 0.7})
+    for box in "abc":
+        run_evaluation_lease(scenario, box, 1.0)
+        run_evaluation_lease(scenario, box, 2.0, task="other")
+    update_task(scenario, config={"threshold": 0.9})
+
+    comparison = compare_all_tasks(scenario)
+
+    assert [row.settings["config.threshold"] for row in comparison.tasks] == [0.7, 0.5]
+    assert comparison.warnings == []
+
+
+@pytest.mark.parametrize("has_rows", [True, False])
+def test_comparison_counts_only_the_results_in_a_mean(has_rows):
+    """Box b0 has no rows, or it evaluates the best version of `task` only for a comparison."""
+    sites = ("a",) if has_rows else None
+    scenario = PanelScenario("a0 b0", [1, 2], evaluation_box_count=2, evaluation_sites=sites)
+    if not has_rows:
+        send_release(scenario, grant_evaluation(scenario, "b0"), "failed", "evaluate.no_samples")
+    scenario.run_evaluations()
+    if has_rows:
+        scenario.update_task(evaluation_sites=None)
+        scenario.publish_versions(1)
+    scenario.submit("other", best_metric="loss", evaluation_box_count=2)
+    for box in ("a0", "b0"):
+        run_evaluation_lease(scenario, box, 1.0, task="other")
+
+    assert scenario.task.versions[0].results.keys() == {"a0", "b0"}
+    assert any("different sites" in warning for warning in compare_all_tasks(scenario).warnings)

@@ -338,7 +338,9 @@ class TaskChange(Struct, omit_defaults=True):
     from_version: int  # The first version that the changed spec makes.
     changes: dict[str, Any]  # A JSON merge patch of the spec.
     request_time: float
-    previous: dict[str, Any] | None = None  # Once applied: the patch that reverses it, if known.
+    # Once applied: the patch that reverses it, if known. It is empty if the earlier spec has
+    # published no version and has no evaluation.
+    previous: dict[str, Any] | None = None
 
 
 class Parent(Struct):

@@ -67,7 +67,7 @@ class TaskResult(Struct, kw_only=True):
     undecided_versions: list[int]
     panel_site_counts: dict[str, int]
     changes: list[TaskChange] = []
-    # By the numbers of `latest` and `best`: how many boxes of each site have evaluated it.
+    # By the numbers of `latest` and `best`: how many boxes of each site are in its means.
     site_counts: dict[int, dict[str, int]] = {}
 
 

@@ -129,11 +129,11 @@ def count_earlier_evaluations(task: Task, spec: TaskSpec) -> int:
     return count if is_affected and has_changes else 0
 
 
-def ends_evaluation_early(task: Task, plan: ChangePlan) -> bool:
+def ends_evaluation_early(state: ClusterState, task: Task, plan: ChangePlan) -> bool:
     """Whether the change leaves the latest version with fewer results than evaluation_box_count."""
     latest, spec = task.versions[-1], plan.spec
     return (
-        (_is_evaluation_changed(task.spec, spec) or latest.has_earlier_evaluations)
+        (_starts_revision(state, task.spec, spec) or latest.has_earlier_evaluations)
         and plan.from_version == latest.number + 1
         and spec.max_versions != 0
         and 0 < latest.evaluation_count < spec.evaluation_box_count
@@ -280,6 +280,11 @@ def _is_evaluation_changed(previous: TaskSpec, spec: TaskSpec) -> bool:
     return len(selections) > 1 or is_changed(previous, spec, Effect.EVALUATION)
 
 
+def _starts_revision(state: ClusterState, previous: TaskSpec, spec: TaskSpec) -> bool:
+    has_other_scalars = is_changed(previous, spec, Effect.REPORT) and has_evaluation_record(state)
+    return has_other_scalars or _is_evaluation_changed(previous, spec)
+
+
 def update_task(context: Context, task: Task, patch: Patch, from_version: int | None) -> None:
     state = context.state
     plan = plan_change(state, task, patch, from_version)
@@ -324,7 +329,9 @@ def apply_due_changes(context: Context, job: Job) -> None:
             if is_counting and is_stopping_changed(previous, task.spec):
                 task.stop_version, task.stopping_start_version = None, latest_version
             if tracks_key_effects(state):
-                change = replace(change, previous=create_reverse_patch(previous, task.spec))
+                is_used = latest_version > 0 or task.versions[-1].evaluation_count > 0
+                reverse_patch = create_reverse_patch(previous, task.spec) if is_used else {}
+                change = replace(change, previous=reverse_patch)
             task.changes = [*task.changes, change][-MAX_APPLIED_CHANGE_COUNT:]
     if all(task.spec is spec for task, spec in zip(tasks, previous_specs, strict=True)):
         return
@@ -333,6 +340,8 @@ def apply_due_changes(context: Context, job: Job) -> None:
     job.scalars = list_scalars([task.spec for task in tasks])
     for previous, task in zip(previous_specs, tasks, strict=True):
         _update_rankings(task, previous)
+        if _is_evaluation_changed(previous, task.spec):  # The new settings may select other rows.
+            task.evaluation_record.excluded_count, task.evaluation_record.is_exhausted = 0, False
         is_extended = not is_complete(task, job)
         apply_retention(context, task)
         if task.status == "finished" and is_extended:
@@ -357,10 +366,7 @@ def adopt_specs(context: Context, job: Job, previous_specs: list[TaskSpec]) -> N
         job.empty_members = {}  # The new settings may select other samples.
         _revoke_latest_leases(context, job)
     for previous, task in zip(previous_specs, tasks, strict=True):
-        has_other_scalars = is_changed(previous, task.spec, Effect.REPORT)
-        if _is_evaluation_changed(previous, task.spec) or (
-            has_other_scalars and has_evaluation_record(context.state)
-        ):
+        if _starts_revision(context.state, previous, task.spec):
             discard_evaluations(context, task)
         restart_evaluations(context, task, previous)
     revoke_unusable_leases(context, job)

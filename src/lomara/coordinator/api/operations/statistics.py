@@ -1,6 +1,7 @@
 """Operations on datasets, on the arrays of evaluations, and on the tasks' results."""
 
 from collections import Counter
+from itertools import islice
 from operator import attrgetter
 
 import msgspec
@@ -9,10 +10,11 @@ from lomara.coordinator.api.calls import Call, Query
 from lomara.coordinator.api.operations.versions import describe_version, select_version
 from lomara.core.boxes.site_rules import get_declared_capacity
 from lomara.core.evaluations.arrays import add_sums, decode_values
+from lomara.core.evaluations.comparison import is_empty_result
 from lomara.core.evaluations.panels import count_panel_boxes
 from lomara.core.evaluations.pending import list_undecided_numbers
 from lomara.core.evaluations.state import ArraySum
-from lomara.core.state import ClusterState, Task
+from lomara.core.state import ClusterState, Task, Version
 from lomara.core.tasks.retention import find_best_version, get_retained_version
 from lomara.protocol import statistics_api as api
 from lomara.protocol.box import ARRAYS_FEATURE, Capacity
@@ -90,6 +92,15 @@ def get_arrays(call: Call) -> api.VersionArrays:
     )
 
 
+def _count_mean_boxes(version: Version) -> dict[str, int]:
+    """Count by site. `results` can also have boxes that evaluated it only for a comparison."""
+    counts = {site: item.report_count for site, item in version.site_evaluations.items()}
+    if sum(counts.values()) == version.evaluation_count:  # Unless a site permits no mean.
+        return counts
+    results = (result for result in version.results.values() if not is_empty_result(result))
+    return Counter(x.site for x in islice(results, version.evaluation_count) if x.site)
+
+
 def _describe_result(state: ClusterState, task: Task) -> api.TaskResult:
     best = find_best_version(task)
     return api.TaskResult(
@@ -102,7 +113,7 @@ def _describe_result(state: ClusterState, task: Task) -> api.TaskResult:
         panel_site_counts=count_panel_boxes(state, task),
         changes=list(task.changes),
         site_counts={
-            version.number: Counter(x.site for x in version.results.values() if x.site)
+            version.number: _count_mean_boxes(version)
             for version in filter(None, (task.versions[-1], best))
         },
     )

@@ -274,7 +274,7 @@ def update_task(call: Call) -> Change:
             f"version 0 keeps {evaluation_count} evaluations that were made with the previous "
             "settings"
         )
-    if ends_evaluation_early(task, plan):
+    if ends_evaluation_early(call.state, task, plan):
         warnings.append(
             f"version {plan.from_version - 1} has evaluations that were made with the previous "
             "settings, so it gets no further one"
