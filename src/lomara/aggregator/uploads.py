@@ -11,6 +11,7 @@ from functools import partial
 
 from lomara.aggregation import UpdateScanner, get_max_update_size, validate_update
 from lomara.aggregation.validation import NormLimitError, validate_quantized_update
+from lomara.aggregator.admission import can_complete_sum
 from lomara.aggregator.context import COMPUTE_THREAD_COUNT, IngestContext
 from lomara.aggregator.recent_answers import Answer, RecentAnswers, convert_to_bulk_reply
 from lomara.aggregator.sums import SumWriter
@@ -187,6 +188,7 @@ class UploadReceiver:
             label.lease: (label, slot) for label, slot in spool.restore_uploads().items()
         }
         self.saves_complete_uploads = True  # False if the SumWriter keeps them on disk itself.
+        self.min_sum_size = 1  # Fewer updates of a sum cannot leave the spool.
         self._recent_answers = RecentAnswers()
         # Bounds the spool files that are in memory at once.
         self._validations = asyncio.Semaphore(COMPUTE_THREAD_COUNT)
@@ -382,7 +384,21 @@ class UploadReceiver:
         """Return the lease's first slice, in bytes per real second."""
         return self._context.cluster_clock.to_real_rate(ticket.uplink_mbps * BYTES_PER_MEGABIT)
 
+    def _check_sum_space(self, ticket: Ticket, size: int) -> None:
+        spool, min_sum_size = self._spool, self.min_sum_size
+        if min_sum_size == 1 or spool.used_bytes + min_sum_size * size <= spool.capacity_bytes:
+            return
+        # _allocate_slot can drop the interrupted ones.
+        active = (x for x in self._uploads.values() if x.connection or x.outcome)
+        uploads = ((x.ticket.sum_key, x.slot.size) for x in active)
+        if not can_complete_sum(ticket.sum_key, size, uploads, spool.capacity_bytes, min_sum_size):
+            raise LomaraError(
+                "overloaded",
+                f"other updates need the spool's free space to reach min_sum_size={min_sum_size}",
+            )
+
     def _allocate_slot(self, ticket: Ticket, request: Upload) -> Slot:
+        self._check_sum_space(ticket, request.size)
         rate = self._get_upload_rate(ticket)
         allocate_slot = partial(self._spool.allocate, request.size, request.size / rate)
         slot = allocate_slot()

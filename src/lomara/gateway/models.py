@@ -44,6 +44,11 @@ class ModelCache:
         self._loads: SingleFlight[memoryview] = SingleFlight()
         self._retained = RetainedBlobs(cache_bytes)
 
+    @property
+    def max_step_seconds(self) -> float:
+        """Of the running disk calls."""
+        return self._threads.max_step_seconds
+
     def close(self) -> None:
         self._threads.close()
 

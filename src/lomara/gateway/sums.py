@@ -151,6 +151,11 @@ class GatewaySumWriter(SumWriter):
         self._reservations: dict[str, tuple[link.ReserveMembers, _ReservationReply]] = {}
         context.is_update_held = self._held_lease_ids.__contains__
 
+    @property
+    def max_step_seconds(self) -> float:
+        """Of the running disk calls."""
+        return self._threads.max_step_seconds
+
     def close(self) -> None:
         self._threads.close()
 

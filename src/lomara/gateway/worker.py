@@ -25,6 +25,7 @@ from lomara.protocol.addresses import format_address
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.gateway_api import GatewaySettings
 from lomara.protocol.gateways import format_gateway_address
+from lomara.protocol.health import WorkerHealth
 from lomara.protocol.tensors.layout import parse_header
 from lomara.runtime.files import write_file_if_changed
 from lomara.runtime.process import run_process
@@ -32,6 +33,7 @@ from lomara.runtime.toml import load_toml
 from lomara.runtime.version import get_version
 from lomara.security.profile import load_profile
 from lomara.storage.disk_threads import DiskThreads
+from lomara.storage.health import SLOW_STEP_SECONDS, SlownessDetector
 from lomara.storage.spool import Spool
 from lomara.transport.connection import Connection
 from lomara.transport.messages import EvaluationsTaken, ServerRequest, TakeEvaluations
@@ -56,6 +58,7 @@ class GatewayWorker(IngestWorker[GatewayContext, GatewaySumWriter]):
         self._index = index
         self._held = HeldUpdates(directory.get_held_directory(index))
         self._sync_thread = DiskThreads("sync", 1)
+        self._disk_slowness = SlownessDetector()
         self._egress_log = EgressLog(directory.get_egress_log_path(f"worker-{index}"))
         budget_mb = policy.spool_budget_mb
         spool = Spool(
@@ -92,6 +95,7 @@ class GatewayWorker(IngestWorker[GatewayContext, GatewaySumWriter]):
         sums = GatewaySumWriter(context, self._held, self._egress_log)
         super().__init__(context, info, listen, spool, sums)
         self._uploads.saves_complete_uploads = False
+        self._uploads.min_sum_size = policy.min_sum_size
 
     async def start(self, stack: AsyncExitStack) -> None:
         context = self._context
@@ -110,6 +114,17 @@ class GatewayWorker(IngestWorker[GatewayContext, GatewaySumWriter]):
         context.tasks.start(watch_cell(context, self._credentials))
         if self._index == 0:  # The workers share the saved profile.
             context.tasks.start(watch_coordinators(context, self._credentials))
+
+    def get_health(self) -> WorkerHealth:
+        """Every download and every answer waits for the disk, so a slow one counts as failed."""
+        if (
+            max(self._context.models.max_step_seconds, self._sums.max_step_seconds)
+            > SLOW_STEP_SECONDS
+        ):
+            self._disk_slowness.record_slow_operation()
+        if self._disk_slowness.is_slow:
+            return WorkerHealth(f"its disk takes over {SLOW_STEP_SECONDS:g} s for a call")
+        return super().get_health()
 
     async def handle_server_request(
         self, connection: Connection, peer: Peer, request: ServerRequest

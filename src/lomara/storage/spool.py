@@ -217,6 +217,10 @@ class Spool:
         usable_bytes = max(self._file_limit_bytes, self._memory_budget_bytes)
         return int(usable_bytes / _ROUNDING_FACTOR)
 
+    @property
+    def used_bytes(self) -> int:
+        return self._used_file_bytes + self._memory_bytes
+
     def get_health(self) -> WorkerHealth:
         is_slow = self._slowness.is_slow or self._threads.max_step_seconds > SLOW_STEP_SECONDS
         return WorkerHealth(

@@ -52,14 +52,11 @@ class WorkloadDriver:
         scale: Scale,
         profile: Path,
         record: history.Recorder,
-        *,
-        is_drain_limited: bool = False,
     ) -> None:
         self.workload = workload
         self._scale = scale
         self._profile = profile
         self._record = record
-        self._is_drain_limited = is_drain_limited
         self._weights = {task.name: task.weight for task in workload.tasks}
         self._tenant_weights = workload.tenant_weights
         self._submitted_tasks: list[str] = []
@@ -233,9 +230,8 @@ class WorkloadDriver:
             open_round = detail.open_round
             if not open_round.merging and open_round.box_count < detail.spec.min_updates:
                 break
-            may_be_lost = self._is_drain_limited or self.gateway_count
-            if may_be_lost and open_round.open_time != open_time:
-                # An update that a stopped box or a gateway lost can keep a round open until due.
+            if open_round.open_time != open_time:
+                # An update that a box or a worker has lost can keep a round open until due.
                 open_time = open_round.open_time
                 round_seconds = clock.to_real_seconds(detail.spec.round_seconds)
                 deadline = get_time() + round_seconds + FINAL_ROUND_TIMEOUT_SECONDS

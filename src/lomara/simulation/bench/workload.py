@@ -107,7 +107,6 @@ def run_workload(
                 scale,
                 profiles.operator_directory,
                 events.append,
-                is_drain_limited=options.drain_seconds < math.inf,
             )
             fleet.wait_until_connected()
             gateways = injector.gateways
