@@ -4,13 +4,19 @@ import numpy as np
 import pytest
 from support.quantized import decode_stream
 
-from lomara.aggregation import aggregate_round, get_sum_layout
+from lomara.aggregation import Term, accumulate_terms, aggregate_round, get_sum_layout
 from lomara.aggregation.forwarding import encode_sum
 from lomara.aggregation.sum_validation import decode_sum
 from lomara.protocol.limits import UpdateLimits
 from lomara.protocol.link import MemberWeight, Update
 from lomara.protocol.quantization import compute_noise_factor, create_quantization
-from lomara.protocol.tensors import allocate_buffer, parse_layout, serialize_tensors, view_tensors
+from lomara.protocol.tensors import (
+    allocate_buffer,
+    encode_update,
+    parse_layout,
+    serialize_tensors,
+    view_tensors,
+)
 from lomara.protocol.tensors.keyframes import create_keyframe
 from lomara.protocol.tensors.layout import allocate_file
 from lomara.protocol.tensors.quantizer import create_update_quantizer, measure_quantized_size
@@ -144,3 +150,21 @@ def test_keyframe_keeps_a_slice_of_a_small_scale(axis, scale):
     actual, expected = (x.take(3, axis) for x in (round_to_keyframe(values), values))
 
     assert np.linalg.norm(actual - expected) < 0.1 * np.linalg.norm(expected)
+
+
+@pytest.mark.xfail(strict=True, reason="the columns of a tensor share one step")
+@pytest.mark.parametrize("encoding", ["int8", "quantized"])
+def test_update_keeps_a_column_of_a_small_scale(encoding):
+    delta = np.random.default_rng(7).standard_normal((512, 32), np.float32)
+    delta[:, ::2] *= 1e-3
+    model = serialize_tensors({"weight": np.zeros_like(delta)})
+    if encoding == "int8":
+        update = encode_update(model, {"weight": delta}, encoding).data
+    else:
+        update = encode_delta({"weight": delta}, 4)
+
+    layout = parse_layout(model)
+    accumulate_terms(total := allocate_file(get_sum_layout(layout)), layout, [Term(update, 1.0)])
+
+    errors = view_tensors(total)["weight"] - delta
+    assert np.linalg.norm(errors[:, ::2]) < 0.5 * np.linalg.norm(delta[:, ::2])

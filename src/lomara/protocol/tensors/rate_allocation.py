@@ -5,8 +5,9 @@ A chunk sends every stride-th value, rounded stochastically to a multiple of its
 (stride - 1) * sum of squares + stride * variance, and bits / stride. Each chunk minimizes its
 variance plus one common price for each bit. See journal/update-codec.md.
 
-A variance counts relative to the square of its chunk's mean magnitude. Rescaling a model's layers
-can preserve its function, so a chunk of small values matters as much as one of large values.
+Half of the total counts each variance relative to the square of its chunk's mean magnitude, since
+rescaling a model's layers can preserve its function. The other half counts absolute variances: with
+SGD the loss is most sensitive to the largest deltas, and they decide the decoded norm.
 """
 
 import math
@@ -32,9 +33,6 @@ _POINTS_PER_BIN = 8
 # The range of the search for the price of a bit, relative to the sum of squares over the bits.
 _MIN_PRICE_OCTAVE, _MAX_PRICE_OCTAVE = -48, 16
 _SEARCH_ITERATION_COUNT = 10
-# The weight of the whole update's relative variance, beside 1 for those of its chunks. Limits apply
-# to the decoded norm, which would be erratic if the few values that dominate it were coarse.
-_NORM_WEIGHT = 1 / 16
 
 
 class ChunkStatistics(NamedTuple):
@@ -153,8 +151,9 @@ def _compute_variance_factors(histograms: Array, importances: Array, units: Arra
     # Of the nonzero values. A chunk of zeros has no variance.
     mean_magnitudes = np.where(counts, histograms @ np.sqrt(bin_squares), 1) / counts.clip(1)
     relative_factors = importances / mean_magnitudes**2
-    norm_factors = units**2 / (units**2 @ squares + 1e-300)
-    factors: Array = relative_factors + _NORM_WEIGHT * (relative_factors @ squares) * norm_factors
+    absolute_factors = importances * (units / units.max(initial=0)) ** 2
+    halves = np.array([relative_factors, absolute_factors])
+    factors: Array = (halves / ((halves @ squares)[:, None] + 1e-30)).sum(axis=0)
     return factors
 
 
