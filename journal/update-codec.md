@@ -99,6 +99,24 @@ The rate allocation estimated a bin's variance from 8 evenly spaced points, all 
 exact at that step, and had errors of up to 0.01 at 16 bits, where a large one had 0.0005. A step under half of a bin now counts with `step ** 2 / 6`,
 and tensors of 1 to 10 values have at most 0.0002.
 
+## Tensors of different scales
+
+Absolute variances starve a layer whose values are small, although a network's function can be the same at any scale of it. The objective therefore also has each chunk's variance over the square of its mean nonzero magnitude.
+The table has the noise in a network's outputs over the round's change of them, in thousandths. Each figure is the mean of 12 roundings of 12 real deltas at 0.25 bit, with a standard error of up to 15%. The sizes are within 2%.
+
+| Weight of the absolute variances, beside 1 for the relative ones | `cnn` | `encoder` | `forecaster` | `text` |
+| --- | --- | --- | --- | --- |
+| Only absolute, as in 0.5.0 | 2.1 | 9.3 | 6.0 | 0.001 |
+| 1/16, without the factor for a tensor's size | 5.4 | 7.6 | 5.4 | 0.020 |
+| 1/2 | 3.4 | 9.2 | 6.3 | 0.004 |
+| **1** | 2.6 | 8.8 | 5.9 | 0.003 |
+| 2 | 2.4 | 8.7 | 5.7 | 0.002 |
+
+- **A wrong guess:** that relative variances alone would do. One outlier then got a stride, and its update declared 5 times its norm. With SGD, a large delta also marks a sensitive tensor, which the `cnn` shows.
+- The weights' own magnitude would be the other measure of a scale. It is 0 for new biases and adapters, and a gateway that rounds a sum does not read it.
+- A fork of a FedAvg task starts without its parent's residual, since only versions with moments keep a state. For random changes that loses 0.4 of one round's change once at 1.7 bits, and 2.2 at 0.25 bit.
+  The fork starts from exactly the published version, and keeping the residual would store a float32 model for each retained version, so that stays.
+
 ## Decoding speed, with DEFLATE
 
 This section describes `72a84853`.
