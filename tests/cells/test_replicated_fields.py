@@ -2,7 +2,7 @@
 
 import pytest
 
-from lomara.core.cells.messages import BaseMetricsPart, JobDefinition, TaskDefinition
+from lomara.core.cells.messages import ExtendedRoundPart, JobDefinition, TaskDefinition
 from lomara.core.state import Job, Round, Task
 
 # Each cell derives these from the definition, or keeps its own value.
@@ -30,7 +30,8 @@ ROOT_FIELDS = {
 
 
 @pytest.mark.parametrize(
-    ("record", "message"), [(Job, JobDefinition), (Task, TaskDefinition), (Round, BaseMetricsPart)]
+    ("record", "message"),
+    [(Job, JobDefinition), (Task, TaskDefinition), (Round, ExtendedRoundPart)],
 )
 def test_every_field_is_sent_or_local_or_the_roots(record, message):
     unsent_fields = set(record.__struct_fields__) - set(message.__struct_fields__)

@@ -7,6 +7,7 @@ from support.cells import Cells
 
 from lomara.coordinator.api.stalls import describe_stall
 from lomara.core import commands
+from lomara.core.rounds.head_weights import HeadWeights
 from lomara.core.rounds.statistics import plan_statistics
 from lomara.core.tasks.privacy import compute_noise_deviation
 from lomara.core.tasks.recovery import plan_recovery
@@ -111,7 +112,8 @@ def test_aggregation_stores_the_statistics_of_each_base_that_another_cell_may_us
     job = cells.root.get_job()
     job.may_have_statistics = True
 
-    plan = plan_statistics(cells.root.state, job, cells.collect_parts())
+    sealed = cells.collect_parts()
+    plan = plan_statistics(cells.root.state, job, sealed, HeadWeights(sealed, job.tasks))
 
     assert plan.kept_versions == (1, 2)
 

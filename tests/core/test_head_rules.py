@@ -16,6 +16,7 @@ from lomara.gateway.privacy import pool_updates
 from lomara.leadership.grants import GrantWriter
 from lomara.protocol import api, link
 from lomara.protocol.box import Capacity, Hello, Release
+from lomara.protocol.manifests import encode_manifests
 from lomara.protocol.tasks import OptimizerSpec
 from lomara.protocol.tensors import encode_update, parse_layout, serialize_tensors, view_tensors
 from lomara.protocol.tensors.normalization import list_statistic_names
@@ -91,7 +92,7 @@ def train_head(tasks, seed, optimizer, split_version=None):
             work_scale=order.work_scale,
         )
         head, optimizer_state = view_tensors(result.model)[name].copy(), result.optimizer_state
-        manifest = (order.manifest, *order.other_manifests)[-1]
+        manifest = encode_manifests(order)[-1]
         results.append((head[0], msgspec.json.decode(manifest, type=api.Manifest).work_scale))
         scenario.report(scenario.create_aggregation_report("y"))
     return results
@@ -121,7 +122,7 @@ def test_head_has_the_mean_work_of_its_own_boxes(cluster_version, expected, min_
 
     [order] = plan_orders(scenario)
 
-    manifest = msgspec.json.decode(order.other_manifests[0], type=api.Manifest)
+    manifest = msgspec.json.decode(encode_manifests(order)[1], type=api.Manifest)
     assert (order.head_rules["y"].work_scale or order.work_scale) == pytest.approx(expected)
     assert manifest.work_scale == pytest.approx(expected)
     assert (manifest.trunk_work_scale or manifest.work_scale) == pytest.approx(2.625)

@@ -23,6 +23,7 @@ from lomara.leadership.controller import Controller
 from lomara.protocol import api, link
 from lomara.protocol.box import Release
 from lomara.protocol.errors import LomaraError
+from lomara.protocol.manifests import encode_manifests
 from lomara.protocol.tensors import encode_update, parse_layout, serialize_tensors, view_tensors
 
 
@@ -44,7 +45,7 @@ def test_head_keeps_its_weights_in_the_round_that_a_split_passes_on():
 
     order = next(item for item in plan_orders(scenario) if item.inputs.job == "x")
     assert (order.total_weight, order.head_rules["x"].total_weight) == (2050, 1050)
-    manifest = msgspec.json.decode(order.manifest, type=api.Manifest)
+    manifest = msgspec.json.decode(encode_manifests(order)[0], type=api.Manifest)
     weights = [(item.weight, item.trunk_weight) for item in manifest.updates]
     assert weights == [(990, 1000), (10, 1000), (50, None)]
 

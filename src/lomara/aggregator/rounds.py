@@ -11,7 +11,7 @@ from functools import partial
 from itertools import pairwise
 
 from lomara.aggregation import aggregate_round, compose_model, extract_member
-from lomara.aggregation.rounding import add_rounding
+from lomara.aggregation.rounding import Rounding, add_rounding
 from lomara.aggregation.statistics import Statistics, extract_statistics
 from lomara.aggregator.computation import run_computation
 from lomara.aggregator.context import AGGREGATION_MEMORY_SHARE, THREADS_PER_OPERATION, WorkerContext
@@ -32,6 +32,7 @@ from lomara.protocol.link import (
     StoredKeyframe,
     SumsCompacted,
 )
+from lomara.protocol.manifests import encode_manifests
 from lomara.protocol.tasks import Member
 from lomara.protocol.tensors import Buffer, get_update_layout, parse_layout
 from lomara.protocol.tensors.declaration import record_orders
@@ -73,7 +74,13 @@ def _estimate_memory(order: AggregateRound) -> int:
     if not order.optimizer_state and order.patch_bits:
         state_bytes += sum_bytes // 2  # Likewise for the residual.
     frozen_bytes = order.frozen.blob.size if order.frozen else 0
-    return frozen_bytes + sum_bytes + 2 * (order.inputs.model.size + state_bytes)
+    manifest_bytes = len(order.manifest) * len(order.inputs.members)
+    return manifest_bytes + frozen_bytes + sum_bytes + 2 * (order.inputs.model.size + state_bytes)
+
+
+def _create_manifests(order: AggregateRound, rounding: Rounding | None) -> list[bytes]:
+    manifests = encode_manifests(order)
+    return add_rounding(manifests, order.inputs.members, rounding) if rounding else manifests
 
 
 class RoundAggregator:
@@ -268,11 +275,14 @@ class RoundAggregator:
             next_model = await context.compute_threads.run(
                 record_orders, next_model, inputs.members, order.tensor_orders
             )
-        manifests, patch = [order.manifest, *order.other_manifests], None
-        if result.rounding is not None:
-            manifests = add_rounding(manifests, inputs.members, result.rounding)
-            if next_model is result.model:  # A patch cannot change the header.
-                patch = result.rounding.patch
+        patch = None
+        if result.rounding and next_model is result.model:  # A patch cannot change the header.
+            patch = result.rounding.patch
+        manifests = await run_computation(
+            context.compute_threads,
+            math.inf if order.member_table else len(order.manifest) * len(inputs.members),
+            partial(_create_manifests, order, result.rounding),
+        )
         model, manifest, next_state, patch_blob = await asyncio.gather(
             self._store(next_model, inputs.job),
             self._store(manifests[0], inputs.job),

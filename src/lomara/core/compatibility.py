@@ -71,6 +71,19 @@ def has_own_head_rules(state: ClusterState) -> bool:
     return _has_version_5(state)
 
 
+def packs_member_weights(state: ClusterState) -> bool:
+    """An update's `members` are in its round's member_table, and not in its entry."""
+    return _has_version_5(state)
+
+
+def delegates_manifests(state: ClusterState) -> bool:
+    """Whether every worker reads AggregateRound.member_table. It changes no replicated state."""
+    workers = state.workers.values()
+    return _has_version_5(state) or all(
+        x.info.site or x.info.max_cluster_version >= 5 for x in workers
+    )
+
+
 def bounds_model_norm(state: ClusterState) -> bool:
     """A job's model_norm follows only a majority's steps, and a fork inherits its version's."""
     return _has_version_5(state)

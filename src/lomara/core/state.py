@@ -7,7 +7,6 @@ from itertools import zip_longest
 from typing import Literal
 
 from msgspec import Struct, field
-from msgspec.structs import replace
 
 from lomara.core.cells.state import Peer, PendingSum, Quota, Reopening, RoundCount, SiteMove
 from lomara.core.evaluations.state import (
@@ -32,6 +31,7 @@ from lomara.protocol.errors import ErrorCode
 from lomara.protocol.identifiers import FIRST_HISTORY_ID, UNASSIGNED_TASK_ID
 from lomara.protocol.limits import NormExcess
 from lomara.protocol.link import MemberWeight, WorkerInfo
+from lomara.protocol.member_table import MemberTable
 from lomara.protocol.patches import INITIAL_PATCH_COUNT
 from lomara.protocol.quantization import Quantization, QuantizedRounds
 from lomara.protocol.resources import Resources
@@ -184,24 +184,10 @@ class ManifestEntry(Struct, gc=False, omit_defaults=True):
     weight: float
     is_outlier: bool = False  # Its weight is reduced. Only a migration sets it.
     bundle: str | None = None  # The digest of the code that trained it.
-    members: dict[str, MemberWeight] | None = None  # As in its Update.
-    undiscounted_weight: float = 0.0  # The Update's weight, if `members` is set.
+    members: dict[str, MemberWeight] | None = None  # As in its Update, at cluster version 4.
+    undiscounted_weight: float = 0.0  # The Update's weight, if that has `members`.
     base_version: int = -1  # Never the default, so that every manifest has it.
     work_fraction: float = 1.0  # As in its Update, within its lease's bounds.
-
-    def get_member_weight(self, task: str) -> float:
-        """Return the weight of the task's head, with the discounts that `weight` has."""
-        if self.members and task in self.members:
-            return self.members[task].weight * (self.weight / self.undiscounted_weight)
-        return self.weight
-
-    def select_member(self, task: str) -> "ManifestEntry":
-        """Return the entry of the task's head, without the other members' sample counts."""
-        entry = replace(self, members=None, undiscounted_weight=0.0)
-        if self.members and (member := self.members.get(task)):
-            entry.sample_count, entry.weight = member.sample_count, self.get_member_weight(task)
-            entry.work_fraction = member.work_fraction or self.work_fraction
-        return entry
 
 
 class Sum(Record):
@@ -284,6 +270,7 @@ class Round(Struct):
     sites: set[str] = set()  # Of `boxes`, while the job's min_sites exceeds 1. Never iterated.
     own_metrics: RoundMetrics | None = None  # In the root: from before it added another's updates.
     base_metrics: dict[str, dict[int, BaseMetrics]] = {}  # By task, then base version.
+    member_table: MemberTable | None = None  # The `members` of the entries' updates, if any.
 
     @property
     def all_sites(self) -> set[str]:

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from lomara.core.commands import CommitRound, HeldSum, PublishRound
 from lomara.core.leases.lifecycle import find_lease
 from lomara.core.rounds.direct import find_sum_leases, predict_round
+from lomara.core.rounds.head_weights import sort_entries
 from lomara.core.rounds.sealing import get_end_time
 from lomara.core.state import ClusterState, Job, Round
 from lomara.leadership.round_orders import compute_order_digest, create_aggregation
@@ -238,9 +239,8 @@ class RoundPreparer:
 
     def _create_order(self, job: Job, sealed: Round, sums: list[HeldSum]) -> AggregateRound:
         """The order does not depend on the sequence in which the sums are committed."""
-        entries = sorted(sealed.entries, key=lambda entry: entry.lease)
         blobs = {item.report.blob.id: item.report.blob for item in sums}
-        order = create_aggregation(self._state, job, replace(sealed, entries=entries), blobs)
+        order = create_aggregation(self._state, job, sort_entries(sealed), blobs)
         # Each release of a lease changes patch_bits slightly, and any recent value will do.
         if order.patch_bits and self.is_preparing(job.name):
             order.patch_bits = self._preparations[job.name].order.patch_bits or order.patch_bits

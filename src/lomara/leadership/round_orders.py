@@ -6,9 +6,11 @@ import msgspec
 from msgspec.structs import replace
 
 from lomara.core.blobs import get_blob
+from lomara.core.compatibility import delegates_manifests
 from lomara.core.jobs.keyframes import needs_keyframe
 from lomara.core.jobs.members import create_head_rules, find_head_patterns, get_optimizer
 from lomara.core.jobs.patches import plan_patch_bits
+from lomara.core.rounds.head_weights import HeadWeights
 from lomara.core.rounds.learning_rates import (
     compute_mean_staleness,
     compute_recent_staleness,
@@ -19,8 +21,9 @@ from lomara.core.rounds.statistics import plan_statistics
 from lomara.core.state import ClusterState, Job, Round
 from lomara.core.tasks.frozen import find_job_frozen
 from lomara.core.tasks.privacy import compute_noise_deviation
-from lomara.leadership.manifests import encode_manifests
 from lomara.protocol.link import AggregateRound, ComposeJob, RoundInputs, SumInput
+from lomara.protocol.manifests import encode_manifests
+from lomara.protocol.member_table import pack_matrix
 from lomara.protocol.tasks import list_tensor_orders
 from lomara.protocol.tensors import compute_digest
 from lomara.protocol.values import Blob
@@ -55,27 +58,25 @@ def create_aggregation(
     manifest = {
         "format_version": MANIFEST_FORMAT_VERSION,
         "total_weight": sealed.total_weight,
-        "updates": sealed.entries,
+        "updates": [replace(x, members=None) if x.members else x for x in sealed.entries],
     }
     if noise_deviation := compute_noise_deviation(state, job, sealed):
         manifest["noise_deviation"] = noise_deviation
     if (work_scale := compute_work_scale(sealed.entries)) != 1:
         manifest["work_scale"] = work_scale
-    statistics = plan_statistics(state, job, sealed)
+    weights = HeadWeights(sealed, job.tasks)
+    statistics = plan_statistics(state, job, sealed, weights)
     if statistics and not statistics.base_weights:
         manifest["has_lost_base"] = True
-    head_rules = create_head_rules(state, job, sealed)
-    first_manifest, *other_manifests = encode_manifests(job, sealed, manifest, head_rules)
     patch_bits = plan_patch_bits(state, job)
-    return AggregateRound(
+    order = AggregateRound(
         inputs=create_inputs(state, job, sealed, pending_blobs),
         total_weight=sealed.total_weight,
         optimizer=set_default_learning_rate(optimizer, staleness),
         optimizer_state=get_blob(state, state_id) if state_id else None,
         optimizer_members=job.optimizer_members,
-        manifest=first_manifest,
-        other_manifests=tuple(other_manifests),
-        head_rules=head_rules,
+        manifest=msgspec.json.encode(manifest),
+        head_rules=create_head_rules(state, job, weights),
         variance_tensors=variance_tensors,
         noise_deviation=noise_deviation,
         statistics=statistics,
@@ -86,7 +87,12 @@ def create_aggregation(
         mean_staleness=compute_mean_staleness(sealed.entries) if patch_bits else 0.0,
         has_unknown_variances=state.tasks[job.tasks[0]].info.has_unknown_statistics,
         tensor_orders=list_tensor_orders(state.tasks[name].spec for name in job.tasks),
+        member_table=None if weights.matrix is None else pack_matrix(job.tasks, weights.matrix),
     )
+    if order.member_table and not delegates_manifests(state):
+        order.manifest, *other_manifests = encode_manifests(order)
+        order.other_manifests, order.member_table = tuple(other_manifests), None
+    return order
 
 
 def compute_order_digest(order: AggregateRound) -> str:

@@ -29,6 +29,7 @@ from lomara.protocol.gateways import MAX_SUM_SIZE
 from lomara.protocol.health import WorkerHealth
 from lomara.protocol.limits import NormExcess, UpdateLimits
 from lomara.protocol.local_tensors import LocalTensors
+from lomara.protocol.member_table import MemberTable
 from lomara.protocol.patches import VersionPatch
 from lomara.protocol.quantization import Quantization
 from lomara.protocol.statistics import StatisticsPlan
@@ -587,11 +588,11 @@ class AggregateRound(Tagged, tag="MergeRound"):
     optimizer: OptimizerSpec
     optimizer_state: Blob | None
     optimizer_members: list[Member]  # Whose tensor names optimizer_state uses.
-    manifest: bytes  # Stored as it is.
+    manifest: bytes  # Stored as it is, unless member_table is set.
     variance_tensors: tuple[str, ...] = ()  # Patterns, among the optimizer's buffer_tensors.
     noise_deviation: float = 0.0  # Of the Gaussian noise to add to each element of the total.
     head_rules: dict[str, HeadRules] | None = None  # By task.
-    # If the members' manifests differ, `manifest` is the first member's and these follow it.
+    # For a worker of 0.5.0, instead of member_table. `manifest` is then the first member's.
     other_manifests: tuple[bytes, ...] = ()
     statistics: StatisticsPlan | None = None  # None: the model has no statistics.
     has_unknown_variances: bool = False  # Any vector may be one.
@@ -602,6 +603,7 @@ class AggregateRound(Tagged, tag="MergeRound"):
     work_scale: float = 1.0  # Multiplies the mean delta of every tensor that the optimizer changes.
     has_keyframe: bool = False  # The patch applies to the keyframe of inputs.model.
     digest: str = ""  # Of the other fields, if the round has a PrepareRound.
+    member_table: MemberTable | None = None  # The worker derives each member's manifest from it.
 
 
 class PrepareRound(Tagged):

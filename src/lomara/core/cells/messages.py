@@ -29,6 +29,7 @@ from lomara.core.state import (
 )
 from lomara.protocol.api import TaskChange
 from lomara.protocol.link import Tagged
+from lomara.protocol.member_table import MemberTable
 from lomara.protocol.quantization import QuantizedRounds
 from lomara.protocol.site_api import SiteRules
 from lomara.protocol.tasks import ModelInfo, TaskSpec, TaskStatus
@@ -155,10 +156,11 @@ class RoundPart(Tagged):
     mean_patch_count: float
 
 
-class BaseMetricsPart(RoundPart):
+class ExtendedRoundPart(RoundPart):
     """A separate message, because at cluster version 4 the outbox must have the bytes of 0.5.0."""
 
     base_metrics: dict[str, dict[int, BaseMetrics]]
+    member_table: MemberTable | None
 
 
 class PanelChanged(Tagged):
@@ -228,7 +230,7 @@ Message = (
     | QuotasChanged
     | MediansChanged
     | RoundPart
-    | BaseMetricsPart
+    | ExtendedRoundPart
     | PanelChanged
     | PanelReviewed
     | ResultsCommitted

@@ -7,7 +7,7 @@ cell votes, and no receipt waits for the root. See journal/cells.md.
 from msgspec.structs import asdict
 
 from lomara.core.blobs import add_remote_blob, get_blob
-from lomara.core.cells.messages import BaseMetricsPart, RoundPart
+from lomara.core.cells.messages import ExtendedRoundPart, RoundPart
 from lomara.core.cells.outbox import send_to_root
 from lomara.core.cells.state import Reopening
 from lomara.core.compatibility import keeps_reopened_metrics
@@ -48,8 +48,10 @@ def send_part(state: ClusterState, job: Job) -> None:
         affinity_count=sealed.affinity_count,
         mean_patch_count=job.mean_patch_count,
     )
-    if sealed.base_metrics:
-        part = BaseMetricsPart(**asdict(part), base_metrics=sealed.base_metrics)
+    if sealed.base_metrics or sealed.member_table:
+        part = ExtendedRoundPart(
+            **asdict(part), base_metrics=sealed.base_metrics, member_table=sealed.member_table
+        )
     send_to_root(state, part)
 
 
@@ -67,7 +69,11 @@ def add_part(context: Context, cell: int, part: RoundPart) -> None:
         for blob in part.blobs:
             add_remote_blob(state, blob)
         sealed.duplicate_count += len(sealed.boxes & get_boxes(part.entries))
-        append_updates(sealed, SumGroup(part.sums, part.entries, part.total_weight))
+        rows = None
+        if isinstance(part, ExtendedRoundPart) and part.member_table:
+            rows = part.member_table.read_matrix(job.tasks, len(part.entries))
+        group = SumGroup(part.sums, part.entries, part.total_weight, rows)
+        append_updates(sealed, job.tasks, group)
         sealed.min_box_count = max(sealed.min_box_count, part.min_box_count)
         add_metrics(job, sealed, part)
         if part.entries:  # It sets the size of the round's patch.

@@ -14,7 +14,7 @@ from lomara.core.cells.messages import JobDefinition, JobsChanged, TaskDefinitio
 from lomara.core.cells.state import Reopening
 from lomara.core.context import Context
 from lomara.core.evaluations.pending import close_evaluation
-from lomara.core.jobs.composition import create_child, create_job, list_scalars, remove_job
+from lomara.core.jobs.composition import create_children, create_job, list_scalars, remove_job
 from lomara.core.jobs.demand import get_latest_version, refresh_demand
 from lomara.core.jobs.patches import drop_patches
 from lomara.core.jobs.quantization import refresh_quantization
@@ -74,7 +74,7 @@ def _split_jobs(context: Context, message: JobsChanged) -> None:
             groups_by_job[task.job].append(group)
     for name, groups in groups_by_job.items():
         parent = state.jobs[name]
-        children = [create_child(state, parent, group) for group in groups]
+        children = create_children(state, parent, groups)
         remove_job(context, parent)
         for child in children:
             refresh_demand(context, child, changed=True)

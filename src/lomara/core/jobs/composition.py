@@ -2,7 +2,8 @@
 
 import copy
 from collections.abc import Iterable, Sequence
-from itertools import chain
+from functools import cache
+from itertools import chain, compress
 from operator import attrgetter
 from typing import Literal, TypeVar
 
@@ -21,6 +22,7 @@ from lomara.core.jobs.quantization import (
     refresh_quantization,
 )
 from lomara.core.leases.lifecycle import get_job_leases
+from lomara.core.rounds.head_weights import select_member_table
 from lomara.core.rounds.sealing import (
     advance_round,
     create_round,
@@ -207,7 +209,7 @@ def split_job(context: Context, job: Job, groups: list[list[str]]) -> None:
     replaced = {name for name in job.tasks if context.state.tasks[name].has_replaced_trunk}
     if not has_started(context.state.tasks[job.tasks[0]]):
         groups = [sort_by_submission(context.state, group) for group in groups]
-    children = [create_child(context.state, job, group) for group in groups]
+    children = create_children(context.state, job, groups)
     for child in children:
         _inherit_trunk(context, job, child, replaced)
     remove_job(context, job)
@@ -245,6 +247,7 @@ def _inherit_round(state: ClusterState, inherited: Round, round_id: int, group: 
         id=round_id,
         sums=list(inherited.sums),
         entries=list(inherited.entries),
+        member_table=select_member_table(inherited, group),
         boxes=set(inherited.boxes),
         empty_boxes={x: set(boxes) for x, boxes in inherited.empty_boxes.items() if x in group},
         scarce_members=(),
@@ -258,20 +261,41 @@ def _inherit_round(state: ClusterState, inherited: Round, round_id: int, group: 
     )
 
 
-def create_child(state: ClusterState, parent: Job, group: list[str]) -> Job:
+def create_children(state: ClusterState, parent: Job, groups: list[list[str]]) -> list[Job]:
+    children = [_create_child(state, parent, group) for group in groups]
+    _inherit_leases(state, parent, children)
+    return children
+
+
+def _inherit_leases(state: ClusterState, parent: Job, children: list[Job]) -> None:
+    """Give each child the leases with any of its tasks. An evaluation stays with only one."""
+    leases = list(get_job_leases(state, parent))
+    items = [(lease.box, lease.id) for lease in leases]
+    running_ids = {lease.id for lease in leases if lease.running}
+    task_indices: dict[tuple[str, ...], int] = {}
+    indices = [task_indices.setdefault(lease.tasks, len(task_indices)) for lease in leases]
+
+    @cache
+    def select_leases(is_selected: tuple[bool, ...]) -> tuple[dict[str, str], int]:
+        selected = dict(compress(items, map(is_selected.__getitem__, indices)))
+        return selected, len(running_ids.intersection(selected.values()))
+
+    for child in children:
+        names = set(child.tasks)
+        selected, running_count = select_leases(
+            tuple(not names.isdisjoint(x) for x in task_indices)
+        )
+        child.leases = selected.copy()
+        for name in child.tasks:
+            state.tasks[name].running_count = running_count
+
+
+def _create_child(state: ClusterState, parent: Job, group: list[str]) -> Job:
     child = create_job(state, group)
     if parent.sealed_round is not None:
         child.sealed_round = _inherit_round(state, parent.sealed_round, child.open_round.id, group)
         child.open_round = create_round(state)
     child.open_round = _inherit_round(state, parent.open_round, child.open_round.id, group)
-    child.leases = {
-        lease.box: lease.id
-        for lease in get_job_leases(state, parent)
-        if not set(group).isdisjoint(lease.tasks)
-    }
-    running_count = sum(lease.running for lease in get_job_leases(state, child))
-    for name in group:  # An evaluation lease stays with only one group.
-        state.tasks[name].running_count = running_count
     child.contributors = parent.contributors - parent.open_round.refused_boxes
     child.empty_members = dict(parent.empty_members)
     child.invalid_boxes = set(parent.invalid_boxes)

@@ -6,15 +6,14 @@ from itertools import chain
 from msgspec.structs import replace
 
 from lomara.core.compatibility import has_own_head_rules
+from lomara.core.rounds.head_weights import HeadWeights
 from lomara.core.rounds.learning_rates import (
-    compute_mean_staleness,
+    combine_staleness,
     compute_recent_staleness,
     set_default_learning_rate,
 )
-from lomara.core.rounds.normalization import compute_work_scale
-from lomara.core.rounds.staleness import compute_undiscounted_weight
-from lomara.core.state import ClusterState, Job, ManifestEntry, Round, Task
-from lomara.protocol.link import HeadRules, MemberWeight, Update
+from lomara.core.state import ClusterState, Job, Round, Task
+from lomara.protocol.link import HeadRules, Update
 from lomara.protocol.tasks import HeadPatterns, OptimizerSpec, TaskSpec
 
 
@@ -45,73 +44,47 @@ def get_optimizer(state: ClusterState, job: Job) -> tuple[OptimizerSpec, tuple[s
     return optimizer, tuple(chain.from_iterable(task.info.variance_tensors for task in tasks))
 
 
-def find_member_weight(entry: ManifestEntry, task: str) -> MemberWeight | None:
-    """Return None if the task's head has the sample count and the weight of the trunk."""
-    return entry.members.get(task) if entry.members else None
-
-
-def has_member_weights(job: Job, source: Round) -> bool:
-    return any(x.members and not x.members.keys().isdisjoint(job.tasks) for x in source.entries)
-
-
-def compute_head_total_weight(sealed: Round, task: str) -> float:
-    """Return the divisor of the task's head. Without any weight, that is the trunk's."""
-    total_weight = 0.0
-    for entry in sealed.entries:
-        if entry.is_outlier:
-            continue
-        if member := find_member_weight(entry, task):
-            total_weight += member.weight
-        else:
-            total_weight += compute_undiscounted_weight(entry)
-    return total_weight or sealed.total_weight
-
-
-def list_head_entries(sealed: Round, task: str) -> list[ManifestEntry]:
-    """Return the round as the task alone would have it. Without any weight, that is the trunk's."""
-    entries = [entry.select_member(task) for entry in sealed.entries]
-    return entries if any(entry.weight for entry in entries) else sealed.entries
-
-
-def compute_head_staleness(job: Job, task: str, entries: Sequence[ManifestEntry]) -> float:
-    """Return the recent_staleness of the task's head after a round of list_head_entries."""
+def _compute_head_staleness(job: Job, task: str, mean_staleness: float) -> float:
+    """Return the recent_staleness of the task's head after a round with its mean_staleness."""
     previous_staleness = job.head_staleness.get(task, job.recent_staleness)
-    return compute_recent_staleness(job.spec.optimizer, previous_staleness, entries)
+    return combine_staleness(job.spec.optimizer, previous_staleness, mean_staleness)
 
 
-def _has_own_steps(state: ClusterState, job: Job, sealed: Round) -> bool:
-    return has_own_head_rules(state) and bool(job.head_staleness or has_member_weights(job, sealed))
+def _has_own_steps(state: ClusterState, job: Job, weights: HeadWeights) -> bool:
+    return has_own_head_rules(state) and bool(job.head_staleness or weights.has_own_weights)
 
 
-def record_staleness(state: ClusterState, job: Job, sealed: Round) -> None:
+def record_staleness(state: ClusterState, job: Job, sealed: Round, weights: HeadWeights) -> None:
     """Call when `sealed` is published."""
     staleness = compute_recent_staleness(job.spec.optimizer, job.recent_staleness, sealed.entries)
-    if _has_own_steps(state, job, sealed):
-        heads = {x: compute_head_staleness(job, x, list_head_entries(sealed, x)) for x in job.tasks}
+    if _has_own_steps(state, job, weights):
+        means = zip(job.tasks, weights.compute_mean_staleness(), strict=True)
+        heads = {name: _compute_head_staleness(job, name, mean) for name, mean in means}
         job.head_staleness = {name: x for name, x in heads.items() if x != staleness}
     job.recent_staleness = staleness
 
 
-def create_head_rules(state: ClusterState, job: Job, sealed: Round) -> dict[str, HeadRules] | None:
+def create_head_rules(
+    state: ClusterState, job: Job, weights: HeadWeights
+) -> dict[str, HeadRules] | None:
     """Return None if the trunk's rules are also those of every head."""
     tasks = [state.tasks[name] for name in job.tasks]
-    has_weights, has_steps = has_member_weights(job, sealed), _has_own_steps(state, job, sealed)
-    if _have_equal_statistics(tasks) and not (has_weights or has_steps):
+    has_steps = _has_own_steps(state, job, weights)
+    if _have_equal_statistics(tasks) and not (weights.has_own_weights or has_steps):
         return None
-    head_rules = {}
-    for name, task in zip(job.tasks, tasks, strict=True):
-        rules = head_rules[name] = HeadRules(
-            compute_head_total_weight(sealed, name) if has_weights else sealed.total_weight,
-            list_buffer_tensors(job.spec, [task]),
-            task.info.variance_tensors,
+    head_rules = {
+        task.spec.name: HeadRules(
+            total_weight, list_buffer_tensors(job.spec, [task]), task.info.variance_tensors
         )
-        if has_steps:
-            entries = list_head_entries(sealed, name)
-            staleness = compute_head_staleness(job, name, entries)
+        for task, total_weight in zip(tasks, weights.compute_total_weights(), strict=True)
+    }
+    if has_steps:
+        means, work_scales = weights.compute_mean_staleness(), weights.compute_work_scales()
+        for name, mean_staleness, work_scale in zip(job.tasks, means, work_scales, strict=True):
+            rules, staleness = head_rules[name], _compute_head_staleness(job, name, mean_staleness)
             optimizer = set_default_learning_rate(job.spec.optimizer, staleness)
             rules.learning_rate = optimizer.learning_rate
-            rules.work_scale = compute_work_scale(entries)
-            rules.mean_staleness = compute_mean_staleness(entries)
+            rules.work_scale, rules.mean_staleness = work_scale, mean_staleness
     return head_rules
 
 

@@ -4,6 +4,7 @@ Those sums are never stored. Their updates are durable in the version, so the co
 unless it can publish. See journal/one-commit-rounds.md.
 """
 
+import copy
 from collections.abc import Sequence
 
 from msgspec.structs import replace
@@ -64,6 +65,7 @@ def _copy_round(source: Round) -> Round:
         source,
         sums=list(source.sums),
         entries=list(source.entries),
+        member_table=copy.deepcopy(source.member_table),
         boxes=set(source.boxes),
         sites=set(source.sites),
         empty_boxes={task: set(boxes) for task, boxes in source.empty_boxes.items()},

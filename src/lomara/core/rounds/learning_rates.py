@@ -11,13 +11,21 @@ from lomara.protocol.tasks import OptimizerSpec
 def compute_recent_staleness(
     optimizer: OptimizerSpec, previous_staleness: float, entries: Iterable[ManifestEntry]
 ) -> float:
+    if optimizer.name != "fedavgm":
+        return 0.0
+    return combine_staleness(optimizer, previous_staleness, compute_mean_staleness(entries))
+
+
+def combine_staleness(
+    optimizer: OptimizerSpec, previous_staleness: float, mean_staleness: float
+) -> float:
     """Return the round's mean staleness, or the previous result as it decays in the momentum.
 
     A rate that returned to 1 in each fresh round would diverge between stale rounds.
     """
     if optimizer.name != "fedavgm":
         return 0.0
-    return max(compute_mean_staleness(entries), optimizer.momentum * previous_staleness)
+    return max(mean_staleness, optimizer.momentum * previous_staleness)
 
 
 def compute_mean_staleness(entries: Iterable[ManifestEntry]) -> float:

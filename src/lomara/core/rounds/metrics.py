@@ -1,6 +1,6 @@
 """Adding up the training metrics of rounds, and of their parts in several cells."""
 
-from lomara.core.cells.messages import BaseMetricsPart, RoundPart
+from lomara.core.cells.messages import ExtendedRoundPart, RoundPart
 from lomara.core.state import BaseMetrics, Job, Round, RoundMetrics
 from lomara.core.updates.metrics import add_means, add_site_means
 
@@ -15,7 +15,7 @@ def add_metrics(
         if sites := source.site_metrics.get(name):
             # A site that has moved during the round is in two parts.
             add_site_means(target.site_metrics.setdefault(name, {}), sites)
-        if not isinstance(source, Round | RoundMetrics | BaseMetricsPart):
+        if not isinstance(source, Round | RoundMetrics | ExtendedRoundPart):
             continue
         for number, added in source.base_metrics.get(name, {}).items():
             total = target.base_metrics.setdefault(name, {}).setdefault(number, BaseMetrics({}, {}))

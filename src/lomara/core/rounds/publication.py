@@ -10,13 +10,14 @@ from lomara.core.jobs.keyframes import release_keyframe
 from lomara.core.jobs.members import record_staleness
 from lomara.core.jobs.patches import append_patch
 from lomara.core.jobs.quantization import record_round_weights
+from lomara.core.rounds.head_weights import HeadWeights
 from lomara.core.rounds.sealing import advance_round
 from lomara.core.state import ClusterState, Job, Round, RoundSummary, Task, Version
 from lomara.core.tasks.changes import apply_due_changes
 from lomara.core.tasks.early_stopping import stop_if_not_improving
 from lomara.core.tasks.retention import apply_retention
 from lomara.core.updates.base_metrics import publish_base_metrics
-from lomara.core.updates.limits import find_dominant_box, forget_old_norms, record_model_norm
+from lomara.core.updates.limits import find_dominant_boxes, forget_old_norms, record_model_norm
 from lomara.protocol.link import RoundAggregated
 from lomara.protocol.tasks import MOMENT_NAMES
 from lomara.protocol.values import Blob, FileInfo
@@ -52,6 +53,8 @@ def publish_round(context: Context, report: RoundAggregated) -> None:
         *(report.other_manifests or [report.manifest] * (len(models) - 1)),
     )
     files: Sequence[FileInfo | Blob] = report.whole_models or models  # What users pull.
+    weights = HeadWeights(sealed, job.tasks)
+    dominant_boxes = find_dominant_boxes(state, sealed, weights)
     for name, model, file, manifest in zip(job.tasks, models, files, manifests, strict=True):
         task = state.tasks[name]
         version = Version(
@@ -69,7 +72,7 @@ def publish_round(context: Context, report: RoundAggregated) -> None:
             site_metrics=sealed.site_metrics.get(name, {}),
             publish_wall_time=state.find_wall_time(),
         )
-        task.dominant_box = find_dominant_box(state, sealed, name)
+        task.dominant_box = dominant_boxes.get(name)
         for site, means in sealed.site_metrics.get(name, {}).items():
             means.version, task.site_metrics[site] = version.number, means
         if base_metrics := sealed.base_metrics.get(name):
@@ -84,7 +87,7 @@ def publish_round(context: Context, report: RoundAggregated) -> None:
     optimizer_state = report.optimizer_state
     job.optimizer_state_id = add_blob(state, optimizer_state) if optimizer_state else None
     job.optimizer_members = job.members
-    record_staleness(state, job, sealed)
+    record_staleness(state, job, sealed, weights)
     record_round_weights(job, sealed)
     _keep_optimizer_state(state, job)
     job.stored_base_versions = report.stored_base_versions or ()

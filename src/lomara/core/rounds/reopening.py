@@ -1,6 +1,7 @@
 """Replacing a job's sealed and open rounds with one open round, which needs the minimum again."""
 
-from collections.abc import Container, Iterable
+from collections.abc import Container, Iterable, Sequence
+from itertools import compress
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -12,11 +13,13 @@ from lomara.core.context import Context
 from lomara.core.jobs.demand import get_latest_version
 from lomara.core.jobs.inputs import list_pending_rounds
 from lomara.core.leases.lifecycle import get_job_leases, revoke_lease
+from lomara.core.rounds.head_weights import HeadWeights, append_member_rows, read_stored_rows
 from lomara.core.rounds.metrics import add_metrics
 from lomara.core.rounds.sealing import create_round
 from lomara.core.rounds.staleness import decrement_staleness
 from lomara.core.state import ClusterState, Job, ManifestEntry, Round, Sum
 from lomara.core.updates.empty import readmit_refused_boxes
+from lomara.protocol.member_table import MemberMatrix
 from lomara.protocol.values import parse_lease_id
 
 
@@ -26,6 +29,7 @@ class SumGroup(NamedTuple):
     sums: list[Sum]
     entries: list[ManifestEntry]
     weight: float
+    member_rows: MemberMatrix | None  # With the columns of the job's tasks.
 
     def has_any_blob(self, blob_ids: Container[str]) -> bool:
         return any(item.blob_id in blob_ids for item in self.sums)
@@ -33,19 +37,25 @@ class SumGroup(NamedTuple):
 
 def list_sum_groups(job: Job) -> list[SumGroup]:
     """Return one group for each pending sum. A round's entries are in the order of its sums."""
-    groups = []
+    groups: list[SumGroup] = []
     for pending in list_pending_rounds(job):
         # The sums that an earlier release stored have no update_count. They precede the others,
         # and form one group.
         counted_sums = [item for item in pending.sums if item.update_count]
         start_index = len(pending.entries) - sum(item.update_count for item in counted_sums)
+        spans = []
         if other_sums := [item for item in pending.sums if not item.update_count]:
             weight = pending.total_weight - sum(item.weight for item in counted_sums)
-            groups.append(SumGroup(other_sums, pending.entries[:start_index], weight))
+            spans.append((other_sums, slice(start_index), weight))
         for item in counted_sums:
             end_index = start_index + item.update_count
-            groups.append(SumGroup([item], pending.entries[start_index:end_index], item.weight))
+            spans.append(([item], slice(start_index, end_index), item.weight))
             start_index = end_index
+        rows = read_stored_rows(pending, job.tasks)
+        groups += (
+            SumGroup(sums, pending.entries[span], weight, None if rows is None else rows[span])
+            for sums, span, weight in spans
+        )
     return groups
 
 
@@ -69,23 +79,28 @@ def get_boxes(entries: Iterable[ManifestEntry]) -> set[str]:
     return {parse_lease_id(entry.lease)[0] for entry in entries}
 
 
-def append_updates(target: Round, group: SumGroup) -> None:
+def append_updates(target: Round, task_names: Sequence[str], group: SumGroup) -> None:
     for item in group.sums:
         start_index = target.sums[-1].end_index if target.sums else 0
         end_index = start_index + item.end_index - item.start_index
         target.sums.append(replace(item, start_index=start_index, end_index=end_index))
+    if group.member_rows is not None:
+        append_member_rows(target, task_names, group.member_rows)
     target.entries += group.entries
     target.boxes |= get_boxes(group.entries)
     target.total_weight += group.weight
 
 
-def find_empty_boxes(target: Round, task_names: Iterable[str]) -> None:
+def find_empty_boxes(target: Round, task_names: Sequence[str]) -> None:
     """Recompute target.empty_boxes from its entries."""
     target.empty_boxes = {}
-    if any(entry.members for entry in target.entries):
-        for name in task_names:
-            entries = (entry for entry in target.entries if entry.get_member_weight(name))
-            if empty_boxes := target.boxes - get_boxes(entries):
+    weights = HeadWeights(target, task_names)
+    if weights.matrix is not None:
+        boxes, totals = weights.sum_by_key(parse_lease_id(x.lease)[0] for x in target.entries)
+        unlisted_boxes = target.boxes.difference(boxes)
+        for name, row in totals.items():
+            empty_boxes = target.boxes.intersection(compress(boxes, (row == 0).tolist()))
+            if empty_boxes := empty_boxes | unlisted_boxes:
                 target.empty_boxes[name] = empty_boxes
 
 
@@ -116,7 +131,7 @@ def rebuild_round(context: Context, job: Job, reopening: Reopening) -> None:
                 entry for entry in group.entries if entry.base_version == latest_version
             )
         elif not group.has_any_blob(state.remote_blobs):  # Another cell keeps its own part.
-            append_updates(rebuilt, group)
+            append_updates(rebuilt, job.tasks, group)
             continue
         for item in group.sums:
             release_blob(context, item.blob_id)

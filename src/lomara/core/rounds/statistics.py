@@ -5,15 +5,17 @@ from collections.abc import Iterable
 
 from lomara.core.blobs import get_blob
 from lomara.core.jobs.demand import get_latest_version, get_open_version
-from lomara.core.jobs.members import has_member_weights
 from lomara.core.leases.lifecycle import get_base_version, get_job_leases
+from lomara.core.rounds.head_weights import HeadWeights
 from lomara.core.state import ClusterState, Job, Round, Task
 from lomara.core.tasks.retention import list_versions
 from lomara.protocol.statistics import BaseWeights, StatisticsPlan
 from lomara.protocol.values import Blob
 
 
-def plan_statistics(state: ClusterState, job: Job, sealed: Round) -> StatisticsPlan | None:
+def plan_statistics(
+    state: ClusterState, job: Job, sealed: Round, weights: HeadWeights
+) -> StatisticsPlan | None:
     """Return None if the job's model is known to have no statistics."""
     if not job.may_have_statistics:
         return None
@@ -33,8 +35,10 @@ def plan_statistics(state: ClusterState, job: Job, sealed: Round) -> StatisticsP
     plan.base_models = base_models
     if base_weights.keys() <= available:
         plan.base_weights = base_weights
-        if has_member_weights(job, sealed):
-            plan.head_base_weights = {task: _sum_head_weights(sealed, task) for task in job.tasks}
+        if weights.has_own_weights:
+            versions, totals = weights.sum_by_key(entry.base_version for entry in sealed.entries)
+            for task, row in totals.items():
+                plan.head_base_weights[task] = dict(zip(versions, row.tolist(), strict=True))
     return plan
 
 
@@ -43,10 +47,6 @@ def _sum_weights(weights: Iterable[tuple[int, float]]) -> BaseWeights:
     for base_version, weight in weights:
         totals[base_version] += weight
     return dict(totals)
-
-
-def _sum_head_weights(sealed: Round, task: str) -> BaseWeights:
-    return _sum_weights((x.base_version, x.get_member_weight(task)) for x in sealed.entries)
 
 
 def _find_later_bases(state: ClusterState, job: Job) -> set[int]:

@@ -1,7 +1,11 @@
 """Commit of updates."""
 
 from lomara.core.blobs import add_blob, discard_blobs, is_referenceable
-from lomara.core.compatibility import accepts_base_scalars, has_unextended_gateway_wait
+from lomara.core.compatibility import (
+    accepts_base_scalars,
+    has_unextended_gateway_wait,
+    packs_member_weights,
+)
 from lomara.core.context import Context
 from lomara.core.jobs.demand import get_latest_version, get_open_version
 from lomara.core.jobs.members import record_empty_members
@@ -14,6 +18,7 @@ from lomara.core.leases.lifecycle import (
     get_lease_jobs,
     revoke_lease,
 )
+from lomara.core.rounds.head_weights import append_member_rows, create_member_row
 from lomara.core.rounds.normalization import get_max_reported_fraction, limit_member_work
 from lomara.core.rounds.sealing import advance_round
 from lomara.core.rounds.staleness import compute_discount
@@ -181,7 +186,11 @@ def append_sum(state: ClusterState, job: Job, report: SumStored, leases: list[Le
             entry.work_fraction = min(update.work_fraction, max_fraction)
         entry.bundle = get_lease_record(state, lease, first_task).spec.bundle
         if update.members:
-            entry.members = limit_member_work(update.members, max_fraction)
+            members = limit_member_work(update.members, max_fraction)
+            if packs_member_weights(state):
+                append_member_rows(current, job.tasks, create_member_row(members, job.tasks))
+            else:
+                entry.members = members
             entry.undiscounted_weight = update.weight
         current.entries.append(entry)
 

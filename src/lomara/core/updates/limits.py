@@ -1,12 +1,12 @@
 """The limits that a job's tickets carry, and its record of the boxes that exceeded them."""
 
 import math
-from collections import defaultdict
 from collections.abc import Sequence
 
 from lomara.core.compatibility import bounds_model_norm
 from lomara.core.context import Context
 from lomara.core.jobs.demand import get_latest_version
+from lomara.core.rounds.head_weights import HeadWeights
 from lomara.core.state import ClusterState, Job, Lease, NormRejection, Round, Task, Version
 from lomara.core.updates.norm_sample import MAX_SAMPLE_SIZE, MIN_SAMPLE_SIZE, BoxNorm, NormSample
 from lomara.protocol.api import DominantBox
@@ -204,15 +204,20 @@ def forget_old_norms(context: Context, job: Job) -> None:
     review_limits(context, job)
 
 
-def find_dominant_box(state: ClusterState, source: Round, task: str) -> DominantBox | None:
-    """Return the box that has more than half of the task's weight in a round of several boxes."""
-    weights: dict[str, float] = defaultdict(float)
-    for entry in source.entries:
-        weights[entry.lease.rpartition(":")[0]] += entry.get_member_weight(task)
-    if len(weights) < 2:
-        return None
-    name, total_weight = max(weights, key=weights.__getitem__), math.fsum(weights.values())
-    if 2 * weights[name] <= total_weight:
-        return None
-    site = state.boxes[name].site if name in state.boxes else state.find_enrolled_site(name)
-    return DominantBox(name, site, weights[name] / total_weight)
+def find_dominant_boxes(
+    state: ClusterState, source: Round, weights: HeadWeights
+) -> dict[str, DominantBox]:
+    """Return, by task, the box with more than half of its weight in a round of several boxes."""
+    names, totals = weights.sum_by_key(entry.lease.rpartition(":")[0] for entry in source.entries)
+    boxes: dict[str, DominantBox] = {}
+    if len(names) < 2:
+        return boxes
+    for task, row in totals.items():
+        name, weight = names[row.argmax()], float(row.max())
+        if 3 * weight <= row.sum():  # The margin covers this sum's rounding on any machine.
+            continue
+        total_weight = math.fsum(row.tolist())
+        if 2 * weight > total_weight:
+            site = state.boxes[name].site if name in state.boxes else state.find_enrolled_site(name)
+            boxes[task] = DominantBox(name, site, weight / total_weight)
+    return boxes

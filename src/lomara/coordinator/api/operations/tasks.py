@@ -32,6 +32,7 @@ from lomara.core.jobs.demand import get_open_version, is_waiting_for_members
 from lomara.core.jobs.families import find_affinity, find_rejoinable_job
 from lomara.core.jobs.members import count_member_boxes
 from lomara.core.jobs.quantization import estimate_upload_bytes
+from lomara.core.rounds.head_weights import HeadWeights
 from lomara.core.state import ClusterState, Job, Task
 from lomara.core.tasks.changes import (
     count_earlier_evaluations,
@@ -47,7 +48,7 @@ from lomara.core.tasks.spec_limits import (
     check_settings_size,
     measure_job_settings,
 )
-from lomara.core.updates.limits import find_dominant_box
+from lomara.core.updates.limits import find_dominant_boxes
 from lomara.leadership.feasibility import check_feasibility, find_merged_infeasibility
 from lomara.protocol import api
 from lomara.protocol.error_advice import list_error_advice
@@ -129,7 +130,8 @@ def _describe_privacy(state: ClusterState, task: Task) -> api.PrivacyStatus | No
 def _get_dominant_box(state: ClusterState, task: Task, job: Job) -> api.DominantBox | None:
     if task.versions[-1].number > 0:
         return task.dominant_box
-    return find_dominant_box(state, job.sealed_round or job.open_round, task.spec.name)
+    source, name = job.sealed_round or job.open_round, task.spec.name
+    return find_dominant_boxes(state, source, HeadWeights(source, [name])).get(name)
 
 
 def _summarize_model(task: Task, job: Job) -> api.ModelSummary:
