@@ -57,7 +57,9 @@ async def test_only_a_short_rounds_model_is_announced(round_seconds, expected_na
 
     with mock.patch.object(aggregator, "_aggregate_round", return_value=report):
         aggregator.start_order(
-            mock.Mock(AggregateRound, inputs=inputs, optimizer_state=None, frozen=None)
+            mock.Mock(
+                AggregateRound, inputs=inputs, optimizer_state=None, frozen=None, manifest=b""
+            )
         )
         for _ in range(5):
             await asyncio.sleep(0)
@@ -82,7 +84,9 @@ async def test_concurrent_aggregations_fit_the_memory_budget(model_bytes, expect
         for index in range(14):
             inputs = RoundInputs(f"job{index}", index, [], model, [SumInput(model, 0, 1, 1.0, [])])
             aggregator.start_order(
-                mock.Mock(AggregateRound, inputs=inputs, optimizer_state=model, frozen=None)
+                mock.Mock(
+                    AggregateRound, inputs=inputs, optimizer_state=model, frozen=None, manifest=b""
+                )
             )
         await asyncio.sleep(0)
 
