@@ -59,7 +59,7 @@ def test_undeclared_gpus_stay_visible_with_the_least_used_first(monkeypatch, inh
 
 
 @pytest.mark.parametrize(
-    ("gpus", "expected"), [(1, ("6",)), (0, ()), ([2, "GPU-8f3a"], ("2", "GPU-8f3a"))]
+    ("gpus", "expected"), [(1, ("6",)), (0, ()), ([7, "GPU-8f3a"], ("7", "GPU-8f3a"))]
 )
 def test_policy_declares_a_count_or_a_list(monkeypatch, tmp_path, gpus, expected):
     monkeypatch.setenv("CUDA_VISIBLE_DEVICES", "6,7")
@@ -70,7 +70,7 @@ def test_policy_declares_a_count_or_a_list(monkeypatch, tmp_path, gpus, expected
 
 @pytest.mark.parametrize(
     ("gpus", "message"),
-    [(3, "CUDA_VISIBLE_DEVICES lists 2"), ([0, "0"], "each GPU once"), (["0,1"], "capacity.gpus")],
+    [(3, "CUDA_VISIBLE_DEVICES lists 2"), ([6, "6"], "each GPU once"), (["0,1"], "capacity.gpus")],
 )
 def test_policy_refuses_gpus_that_are_not_distinct_devices(monkeypatch, tmp_path, gpus, message):
     monkeypatch.setenv("CUDA_VISIBLE_DEVICES", "6,7")

@@ -42,7 +42,8 @@ def test_round_has_the_fewest_send_times_and_sites_differ():
 
 
 def test_send_time_that_moved_later_is_not_used_twice():
-    assert get_send_time(112, previous_time=110.0) == 270.0
+    assert get_send_time(121, previous_time=110.0) == 270.0
+    assert get_send_time(112, previous_time=110.0) == 112 + 150  # At most hold_seconds.
     assert get_send_time(262, previous_time=260.0, base_version=3) == 290.0
 
 

@@ -198,9 +198,13 @@ class Box:
     def _stop_excess_leases(self) -> None:
         """A Welcome would revoke the same leases, but a disconnected box gets none."""
         leases = [lease for lease in self._leases.values() if not lease.is_stopping]
-        # The running and the suspended leases have separate limits, but share memory and GPUs.
-        for states in ({True}, {False}, {True, False}):
-            group = [x for x in leases if bool(x.uplink_mbps) in states and not x.is_stopping]
+        for resource in ("gpus", "memory_mb"):
+            holders = [x for x in leases if getattr(x.grant, resource) and not x.is_stopping]
+            limit = getattr(self.capacity, resource)
+            while sum(getattr(x.grant, resource) for x in holders) > limit:
+                holders.pop().stop("revoked")
+        for is_running in (True, False):  # Each has its own limits.
+            group = [x for x in leases if bool(x.uplink_mbps) == is_running and not x.is_stopping]
             while exceeds_capacity(self.capacity, [(x.grant, x.uplink_mbps) for x in group]):
                 group.pop().stop("revoked")
 

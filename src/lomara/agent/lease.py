@@ -248,8 +248,10 @@ class Lease:
     async def _resend_update(
         self, request: Upload, update: Update, failed_address: str
     ) -> CompletedUpload:
-        """The lease's slice has been released, so this mainly uses the uplink that is idle."""
+        """The lease's slice has been released, so this uses the idle uplink, or a fixed slice."""
         context, link = self._context, self._context.uplink
+        is_fixed = self.grant.is_uplink_fixed
+        slice_mbps = self.grant.uplink_mbps if is_fixed else 0.0
         if context.has_min_sum_size:
             raise LomaraError("forbidden", "min_sum_size forbids sending an update again")
         if self._is_abandoned:
@@ -261,8 +263,11 @@ class Lease:
         context.host.record_resend_start(self.grant, update)
         try:
             async with asyncio.timeout(None) as self._resend_timeout:
-                with Pacer(link, 0.0, update.size, self._deadline, context.clock) as pacer:
-                    pacer.start_repetition()
+                with Pacer(
+                    link, slice_mbps, update.size, self._deadline, context.clock, is_fixed=is_fixed
+                ) as pacer:
+                    if not is_fixed:
+                        pacer.start_repetition()
                     self._upload_pacer = pacer
                     pacer.record_failure(update.size)
                     self._outages.record_failure(pacer, 0.0)

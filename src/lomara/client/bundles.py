@@ -1,7 +1,6 @@
 """The calls about bundles, available as `Client.bundles`."""
 
 import os
-import re
 import tempfile
 from pathlib import Path
 
@@ -12,13 +11,6 @@ from lomara.runtime.files import write_directory_atomically
 from lomara.runtime.paths import expand_path
 from lomara.runtime.toml import load_toml
 from lomara.security.credentials import Credentials
-
-# A PEM or PGP header, then its fields or Base64 text. In source code and JSON, quotes and
-# escapes separate them. Code that only names the header does not match.
-_PRIVATE_KEY_PATTERN = re.compile(
-    rb"-----BEGIN [A-Z0-9 ]{0,30}PRIVATE KEY(?: BLOCK)?-----"
-    rb"(?:[\s\"',#]|\\[rn])++(?:Proc-Type:|Version:|Comment:|[A-Za-z0-9+/]{40})"
-)
 
 
 class Bundles:
@@ -83,12 +75,6 @@ class Bundles:
         self._session.call(routes.DELETE_BUNDLE, tenant=tenant, bundle=digest)
 
 
-def _has_private_key(content: bytes) -> bool:
-    is_key_file = content.startswith(b"-----BEGIN") and b"PRIVATE KEY-----" in content
-    # Without its NUL bytes, the ASCII text of a UTF-16 file matches too.
-    return is_key_file or _PRIVATE_KEY_PATTERN.search(content.replace(b"\0", b"")) is not None
-
-
 def read_directory(directory: Path) -> dict[str, bytes]:
     """Return the files that belong in a bundle. Every site can read them."""
     if not directory.is_dir():
@@ -108,8 +94,7 @@ def read_directory(directory: Path) -> dict[str, bytes]:
             byte_count += path.stat().st_size
             bundles.check_bundle_size(len(files) + 1, byte_count)
             files[name] = path.read_bytes()
-            if _has_private_key(files[name]):
-                raise LomaraError("invalid", f"{path} is a private key, which sites could read")
+            bundles.refuse_private_key(str(path), files[name])
     if bundles.SETTINGS_FILE_NAME in files:  # This reader names the cause of a syntax error.
         load_toml(directory / bundles.SETTINGS_FILE_NAME, bundles.BundleSettings)
     return files

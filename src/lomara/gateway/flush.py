@@ -64,6 +64,7 @@ def compute_send_time(
     last_time = final_time - phase * min(spread_seconds, period)
     min_time = max(now, previous_time + MIN_INTERVAL_FRACTION * period)
     send_time = last_time + math.ceil((min_time - last_time) / period) * period
+    send_time = min(send_time, now + hold_seconds)
     if not _is_last_round(deadline, base_version):
         return send_time
     # After the leases' deadline no further update comes, and the time left is a safety margin.

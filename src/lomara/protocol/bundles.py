@@ -33,6 +33,12 @@ Entry = Annotated[
 BundleFiles = Mapping[str, bytes]  # Contents by relative path.
 
 _MAX_PATH_BYTES = 255
+# A PEM or PGP header, then its fields or Base64 text. In source code and JSON, quotes and
+# escapes separate them. Code that only names the header does not match.
+_PRIVATE_KEY_PATTERN = re.compile(
+    rb"-----BEGIN [A-Z0-9 ]{0,30}PRIVATE KEY(?: BLOCK)?-----"
+    rb"(?:[\s\"',#]|\\[rn])++(?:Proc-Type:|Version:|Comment:|[A-Za-z0-9+/]{40})"
+)
 _UNIX_SYSTEM = 3
 _ARCHIVE_ERRORS = (zipfile.BadZipFile, zlib.error, EOFError, OSError, RuntimeError, ValueError)
 
@@ -64,6 +70,21 @@ def check_bundle_size(file_count: int, byte_count: int) -> None:
             f"a bundle has at most {MAX_FILE_COUNT} files and {MAX_BUNDLE_BYTES} bytes; "
             "leave out data, model weights and installed packages",
         )
+
+
+def refuse_private_key(path: str, content: bytes) -> None:
+    is_key_file = content.startswith(b"-----BEGIN") and b"PRIVATE KEY-----" in content
+    # Without its NUL bytes, the ASCII text of a UTF-16 file matches too.
+    if is_key_file or _PRIVATE_KEY_PATTERN.search(content.replace(b"\0", b"")):
+        raise LomaraError("invalid", f"{path} is a private key, which sites could read")
+
+
+def unpack_pushed_bundle(content: bytes) -> dict[str, bytes]:
+    """Like unpack_bundle, with the checks that a stored bundle need not pass."""
+    files = unpack_bundle(content)
+    for path, file_content in files.items():
+        refuse_private_key(path, file_content)
+    return files
 
 
 def pack_bundle(files: BundleFiles) -> bytes:

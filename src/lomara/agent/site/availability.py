@@ -104,9 +104,11 @@ class Availability:
         self._pool = pool
         self._imports = asyncio.Semaphore(_MAX_CONCURRENT_IMPORT_COUNT)
         self._monitors: dict[str, _Monitor] = {}  # By the entry's key in the policy file.
+        self._gpus: tuple[str, ...] | None = None
 
     def apply_policy(self, policy: Policy) -> None:
         """Start checking the entries that are new, or changed in a key that the check reads."""
+        self._gpus = policy.capacity.list_gpus()
         entries: dict[str, _Entry] = {
             **{f"datasets.{name}": replace(x, options={}) for name, x in policy.datasets.items()},
             **{f"trainers.{name}": entry for name, entry in policy.trainers.items()},
@@ -170,7 +172,9 @@ class Availability:
         if isinstance(entry, BundlePolicy):
             return await self._programs.find_bundle_error(entry)
         async with self._imports:
-            return await self._pool.find_load_error(Program(name, entry))
+            return await self._pool.find_load_error(
+                Program(name, entry, visible_devices=self._gpus)
+            )
 
 
 def _find_path_error(path: str) -> str | None:

@@ -21,6 +21,11 @@ def list_inherited_devices() -> list[str] | None:
     return list(itertools.takewhile(lambda name: name and not name.startswith("-"), names))
 
 
+def exceeds_devices(visible: Sequence[str] | None, declared: Sequence[str] | None) -> bool:
+    """For both, None means all GPUs of the agent."""
+    return declared is not None and (visible is None or not set(visible).issubset(declared))
+
+
 class DeviceAssignment(NamedTuple):
     slot_index: int = 0
     # The trainer's CUDA_VISIBLE_DEVICES. None: it inherits the agent's environment.
@@ -73,6 +78,11 @@ class DeviceAllocator:
         if len(self._last_devices) > _MAX_REMEMBERED_JOB_COUNT:
             del self._last_devices[next(iter(self._last_devices))]
         return assignment
+
+    def sees_other_devices(self, lease_id: str, declared: Sequence[str] | None) -> bool:
+        """Return whether the lease's trainer may see a GPU that is not in `declared`."""
+        assignment = self._assignments.get(lease_id)
+        return assignment is not None and exceeds_devices(assignment.visible_devices, declared)
 
     def release_devices(self, lease_id: str) -> None:
         self._assignments.pop(lease_id, None)

@@ -19,6 +19,7 @@ logger = logging.getLogger(__name__)
 
 _FILE_NAME = "frozen.safetensors"
 _PARTIAL_FILE_NAME = "partial"
+_MAX_UNUSED_SECONDS = 3600.0  # Real seconds for which a fetched file awaits its first lease.
 
 
 def get_frozen_path(cache: FileCache, grant: Grant) -> Path | None:
@@ -36,19 +37,35 @@ class FrozenFiles:
         self._cache = cache
         self._tasks = BackgroundTasks()
         self._fetches: dict[Path, asyncio.Task[LomaraError | None]] = {}
+        self._unpin_timers: dict[Path, asyncio.TimerHandle] = {}
 
     async def close(self) -> None:
         await self._tasks.close()
+        for path in list(self._unpin_timers):
+            self._unpin_file(path)
 
     async def fetch_file(self, path: Path, frozen: GrantedFrozen, transfer: FrozenTransfer) -> None:
         """Return once `path` is intact. The caller has pinned its directory."""
         while fetch := self._fetches.get(path):
             # Another lease's ticket may have expired, so its error is not this one's.
             if await asyncio.shield(fetch) is None:
-                return
+                return self._unpin_file(path)
         fetch = self._fetches[path] = self._tasks.start(self._try_fetch(path, frozen, transfer))
         if error := await asyncio.shield(fetch):
             raise error
+        self._unpin_file(path)
+
+    def _pin_file(self, path: Path) -> None:
+        """Its lease may have ended, and beyond cache_mb it would be evicted before the next."""
+        if path not in self._unpin_timers:
+            self._cache.pin_directory(path.parent)
+            loop = asyncio.get_running_loop()
+            self._unpin_timers[path] = loop.call_later(_MAX_UNUSED_SECONDS, self._unpin_file, path)
+
+    def _unpin_file(self, path: Path) -> None:
+        if timer := self._unpin_timers.pop(path, None):
+            timer.cancel()
+            self._cache.unpin_directory(path.parent)
 
     async def _try_fetch(
         self, path: Path, frozen: GrantedFrozen, transfer: FrozenTransfer
@@ -58,6 +75,7 @@ class FrozenFiles:
             if not await asyncio.to_thread(_is_intact, path, frozen):
                 await _download_file(path, frozen, transfer)
             os.utime(path)
+            self._pin_file(path)
         except LomaraError as error:
             return error
         except OSError as error:

@@ -51,7 +51,11 @@ class SiteHost(BoxHost):
         self.state.cache.limit_bytes = policy.cache_mb * 1_000_000
         self.state.cache.evict_files()
         self._pool.set_capacity(policy.get_capacity())
+        self._pool.discard_undeclared_device_users(policy.capacity.list_gpus())
         self.availability.apply_policy(policy)
+
+    def sees_undeclared_gpu(self, grant: Grant) -> bool:
+        return self._devices.sees_other_devices(grant.lease, self.policy.capacity.list_gpus())
 
     def get_capacity(self) -> Capacity:
         """Return the part of the policy's offer that works now."""

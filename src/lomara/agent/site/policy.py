@@ -84,9 +84,19 @@ class CapacityPolicy(_Table):
 
     def list_gpus(self) -> tuple[str, ...] | None:
         """Return the declared GPUs as entries of CUDA_VISIBLE_DEVICES."""
+        if self.gpus is None:
+            return None
+        inherited = list_inherited_devices()
         if not isinstance(self.gpus, int):
-            return None if self.gpus is None else tuple(map(str, self.gpus))
-        if (inherited := list_inherited_devices()) is None:
+            devices = tuple(map(str, self.gpus))
+            if inherited is not None and any(x.isdigit() and x not in inherited for x in devices):
+                raise ValueError(
+                    f"key `capacity.gpus`: it is [{', '.join(devices)}], but the agent's "
+                    f"{DEVICES_VARIABLE} is {','.join(inherited)!r}; list its entries, or give "
+                    "their number"
+                )
+            return devices
+        if inherited is None:
             return tuple(map(str, range(self.gpus)))
         if len(inherited) < self.gpus:
             raise ValueError(
@@ -180,6 +190,7 @@ class Policy(_Table):
             encode_settings(self.datasets.get(grant.dataset)),
             self._select_bundle_rules(grant) if grant.bundle else self.trainers.get(grant.trainer),
             *([self.arrays] if grant.arrays else []),
+            *([False] if grant.work_bounds and TIMINGS_SCALAR not in self.scalars else []),
         )
 
     def compute_rules_digest(self, grant: Grant) -> str:

@@ -9,6 +9,7 @@ from pathlib import Path
 from msgspec.structs import astuple
 
 from lomara.agent.site.cpus import CpuDemand, assign_cpus, count_cpus
+from lomara.agent.site.devices import exceeds_devices
 from lomara.agent.site.idle_timeouts import IdleTimeouts
 from lomara.agent.site.processes import TrainerProcess
 from lomara.agent.site.programs import Program
@@ -154,6 +155,11 @@ class TrainerPool:
         for process in list(self._idle):
             visible_devices = process.program.visible_devices
             if set(devices).intersection(devices if visible_devices is None else visible_devices):
+                self._discard_process(process)
+
+    def discard_undeclared_device_users(self, declared: tuple[str, ...] | None) -> None:
+        for process in list(self._idle):
+            if exceeds_devices(process.program.visible_devices, declared):
                 self._discard_process(process)
 
     def release_process(self, process: TrainerProcess) -> None:

@@ -72,6 +72,7 @@ async def _apply_policy(policy: Policy | str, site: SiteHost, box: Box) -> None:
         box.abandon_leases(
             lambda grant: (
                 policy.select_rules(grant) != old_policy.select_rules(grant)
+                or site.sees_undeclared_gpu(grant)
                 or (grant.bundle is not None and grant.dataset in exposing_datasets)
             )
         )

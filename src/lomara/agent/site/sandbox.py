@@ -36,7 +36,13 @@ _ISOLATION_OPTIONS = (
     *("--unshare-all", "--unshare-user", "--cap-drop", "ALL", "--die-with-parent"),
     *("--hostname", "lomara", "--proc", "/proc", "--dev", "/dev", "--tmpfs", TEMPORARY_DIRECTORY),
 )
-_INHERITED_VARIABLES = ("PATH", "LANG", "LD_LIBRARY_PATH", "CUDA_VISIBLE_DEVICES")
+_INHERITED_VARIABLES = (
+    "PATH",
+    "LANG",
+    "LD_LIBRARY_PATH",
+    "CUDA_VISIBLE_DEVICES",
+    "CUDA_DEVICE_ORDER",
+)
 _PREVIOUS_RESIDUAL_FILE_NAME = "previous-residual.safetensors"
 # A float32 residual of a one-byte model, and its header.
 _MAX_OUTPUT_BYTES_PER_MODEL_BYTE = 8

@@ -212,7 +212,7 @@ class TrainerWork:
         grant = self._grant
         program, self._state_directories = await self._programs.prepare_program(grant, self._policy)
         self._devices = self._device_allocator.assign_devices(
-            grant.lease, tuple(grant.members), grant.gpus, self._policy.capacity.list_gpus()
+            grant.lease, tuple(grant.members), grant.gpus, self._get_policy().capacity.list_gpus()
         )
         program = replace(program, visible_devices=self._devices.visible_devices)
         self._shapes = list_approved_shapes(grant, self._policy.arrays, program.trainer.directory)

@@ -255,7 +255,7 @@ class BlobTransfers:
             content = bytearray()
             async for chunk in self._read_chunks(request, identity):
                 content += chunk
-            files = await asyncio.to_thread(bundles.unpack_bundle, bytes(content))
+            files = await asyncio.to_thread(bundles.unpack_pushed_bundle, bytes(content))
             archive = await asyncio.to_thread(bundles.pack_bundle, files)
             digest = await asyncio.to_thread(bundles.compute_bundle_digest, archive)
             blob = await self._store_blob(identity, {"tenant": tenant}, memoryview(archive), digest)
