@@ -169,6 +169,25 @@ def test_pause_of_a_site_that_has_answered_delays_nothing():
         assert get_outcome(scenario) == (max_versions, [], False)
 
 
+@pytest.mark.parametrize("boxes", ["a0 b0", "a0 a1 b0"])
+def test_paused_site_delays_only_what_it_lacks_if_the_panel_has_every_box(boxes):
+    scenario = PanelScenario(boxes, evaluation_box_count=10, max_versions=2)
+    scenario.busy_boxes = {"b0"}
+    scenario.publish_versions(1)
+    scenario.set_rules("a", is_paused=True)
+    scenario.busy_boxes = set()
+    scenario.run_evaluations(**QUICK)
+    assert get_outcome(scenario) == (1, [], False)
+
+    publish_quickly(scenario, 1, "b0")
+    scenario.advance(2 * MAJORITY_TIMEOUT_SECONDS)
+    assert is_evaluation_awaited(scenario.state, scenario.task)
+    scenario.set_rules("a")
+    scenario.run_evaluations()
+    assert get_outcome(scenario) == (2, [], False)
+    assert scenario.task.versions[-1].evaluation_count == len(boxes.split())
+
+
 def run_site_evaluations(site, get_loss):
     """get_loss takes a box and a version, and returns None for a box without rows."""
     for _ in range(5):

@@ -42,6 +42,16 @@ def test_wrong_mark_is_corrected_unless_the_best_version_was_final(max_versions,
     assert list_undecided_numbers(scenario.state, scenario.task) == []
 
 
+def test_setting_best_metric_again_corrects_a_final_best_version():
+    scenario = create_wrong_marks(max_versions=3)
+    scenario.apply(RAISE)
+    scenario.update_task(best_metric=None)
+    scenario.update_task(best_metric="loss")
+    scenario.run_evaluations()
+
+    assert (scenario.task.status, scenario.get_best()) == ("finished", 1)
+
+
 def test_best_versions_of_earlier_rankings_keep_their_models():
     scenario = EarlierScenario("a0", [5, 1, 9, 3, 4], evaluation_box_count=1)
     scenario.publish_versions(2)

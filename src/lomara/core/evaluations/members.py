@@ -56,6 +56,7 @@ def review_members(
         complete_numbers=complete_numbers,
         online_count=sum(bool(box and box.worker) for box in boxes),
         withheld_count=_count_withheld_boxes(context, task),
+        paused_count=sum(name not in panel.members for name in paused_boxes),
     )
     return MemberReview(progress, missing_boxes)
 

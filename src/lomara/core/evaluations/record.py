@@ -206,7 +206,11 @@ def _review_members(
     if record.shortage_time is None or not accepts_leases:
         record.shortage_time = state.time
     expected_count = max(min(record.expected_count, box_count), member_count)
-    is_minority = 2 * sum(progress.online_count for progress in reports) < max(expected_count, 1)
+    # A paused site's former members count as online ones. Their cell reports what they owe.
+    paused_count = min(sum(x.paused_count for x in reports), expected_count - member_count)
+    member_count += paused_count
+    online_count = paused_count + sum(progress.online_count for progress in reports)
+    is_minority = 2 * online_count < max(expected_count, 1)
     timeout = MEMBER_TIMEOUT_SECONDS if member_count < expected_count else 0.0
     if is_minority:
         timeout = MAJORITY_TIMEOUT_SECONDS

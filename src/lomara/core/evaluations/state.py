@@ -123,3 +123,4 @@ class PanelProgress(Record):
     online_count: int  # Of the members.
     # In a task that only evaluates: the boxes that min_sum_size excludes, as others have no rows.
     withheld_count: int
+    paused_count: int = 0  # The boxes that would fill the panel when their sites resume.
