@@ -207,6 +207,17 @@ def test_best_version_is_exact_while_boxes_fail_leave_and_join(seed):
         assert scenario.get_best() == losses.index(min(losses[: version + 1]))
         assert len(scenario.task.open_evaluations) <= MAX_AWAITED_VERSION_COUNT + 1
 
+    scenario.failing_boxes = set()
+    scenario.connect(*names)
+    for site in "bcd":
+        scenario.set_rules(site)
+    for _ in range(10):
+        scenario.run_evaluations()
+    best_number = losses.index(min(losses))
+    assert scenario.get_best() == best_number
+    assert list_undecided_numbers(scenario.state, scenario.task) == []
+    assert scenario.list_retained() == sorted({best_number, len(losses) - 1})
+
 
 @pytest.mark.parametrize(
     ("rounds", "expected"),
