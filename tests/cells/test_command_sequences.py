@@ -43,24 +43,28 @@ class CellSequence(CommandSequence):
         self.inbox = deque()  # Frames with their senders.
 
     def request(self, command):
-        state = self.state
+        state, record_version = self.state, lambda: None
         try:
             if isinstance(command, commands.RecoverTask) and command.task in state.tasks:
                 self.cluster.record_recovery(state, command.task)
             elif isinstance(command, commands.PublishRound):
-                self.cluster.record_version(state, state.jobs[command.result.job])
+                record_version = self.cluster.prepare_version(state, state.jobs[command.result.job])
             self.leader.apply(command)
         except LomaraError:
             pass
+        record_version()
 
     def report(self, *reports, worker=None):
+        rounds = []
         for report in reports:
             if isinstance(report, link.BoxJoined):
                 report.hello = replace(report.hello, site=SITES[report.hello.box])
             elif isinstance(report, link.RoundAggregated):
-                self.cluster.record_version(self.state, self.state.jobs[report.job])
+                rounds.append(self.cluster.prepare_version(self.state, self.state.jobs[report.job]))
         leases = self.list_leases()
         super().report(*reports, worker=worker)
+        for record_version in rounds:
+            record_version()
         self.cluster.record_receipts(self.state, leases)
 
     def finish_aggregations(self):
@@ -124,11 +128,17 @@ class CellSequences:
                 for task in state.find_tasks(lease.task_keys):
                     self.acknowledged[task.id].add(lease.id)
 
-    def record_version(self, state, job):
-        sealed = job.sealed_round
-        if not sealed.awaited_cells:
-            for name in job.tasks:
-                self.published[state.tasks[name].id].update(x.lease for x in sealed.entries)
+    def prepare_version(self, state, job):
+        """Call the result after the report, which is refused if too few of its copies count."""
+        lease_ids = [entry.lease for entry in job.sealed_round.entries]
+        tasks = [(state.tasks[name], state.tasks[name].versions[-1]) for name in job.tasks]
+
+        def record_version():
+            for task, previous in tasks:
+                if task.versions[-1] is not previous:
+                    self.published[task.id].update(lease_ids)
+
+        return record_version
 
     def record_recovery(self, state, task_name):
         for group in plan_recovery(state, state.tasks[task_name]):
