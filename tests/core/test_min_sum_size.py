@@ -7,6 +7,8 @@ from support.scenario import FAMILY, WORKER
 from support.task_changes import set_capacity
 
 from lomara.core import commands
+from lomara.core.leases.lifecycle import find_lease
+from lomara.core.tasks.changes import plan_change
 from lomara.leadership.controller import Controller
 from lomara.leadership.credits import CreditLedger
 from lomara.leadership.gateways import create_round_deadlines
@@ -232,3 +234,25 @@ def test_split_revokes_an_incomplete_repetition_of_the_merged_model(is_split_fir
     site.advance(site.get_job("x").spec.round_seconds + 1)
 
     assert not site.get_job("x").leases and not site.get_job("y").leases
+
+
+@pytest.mark.parametrize(
+    ("cluster_version", "min_sum_size", "is_kept"), [(5, 2, True), (5, 1, False), (4, 2, False)]
+)
+def test_change_keeps_a_sum_that_may_have_left_its_site(cluster_version, min_sum_size, is_kept):
+    """With another max_sample_count, its boxes could enter no sum of that version again."""
+    site = Site(min_sum_size, "abc")
+    site.state.cluster_version = cluster_version
+    site.submit(min_updates=2)
+    leases = site.hold_updates("ab")
+    assert not site.is_deferred(leases)
+    other_lease = site.grant("c")
+    patch = {"max_sample_count": 5}
+    plan = plan_change(site.state, site.state.tasks["task"], patch, None)
+
+    site.apply(commands.UpdateTask("task", patch, None))
+
+    assert find_lease(site.state, other_lease).decision != "open"
+    site.store_sum(*leases)
+    assert site.get_job().contributors == ({"a", "b"} if is_kept else set())
+    assert plan.earlier_update_count == 2 * is_kept

@@ -6,13 +6,14 @@ from collections import Counter
 from types import SimpleNamespace
 from unittest import mock
 
+import msgspec
 import pytest
 from support.gateway_updates import create_update
 
 from lomara.aggregator.sums import SumWriter
 from lomara.gateway.flush import GatewayFlushRule, compute_send_time
 from lomara.gateway.policy import GatewayPolicy, load_gateway_policy
-from lomara.gateway.privacy import SumGroups, omit_rare_heads, pool_updates
+from lomara.gateway.privacy import SumGroups, describe_members, omit_rare_heads, pool_updates
 from lomara.gateway.sums import GatewaySumWriter
 from lomara.protocol.clock import REAL_TIME_CLOCK
 from lomara.protocol.errors import LomaraError
@@ -22,6 +23,7 @@ from lomara.protocol.link import (
     RoundDeadlines,
 )
 from lomara.protocol.quantization import Quantization
+from lomara.protocol.sum_members import SumMembers
 
 DEADLINE = RoundDeadline(due_time=300.0, round_seconds=300.0, min_base_version=3, is_final=False)
 LEASE_TERMS = {"train": True, "due_time": 100.0}
@@ -270,3 +272,18 @@ def test_gateway_refuses_an_update_whose_lease_allows_too_few_bits(
         refusal if is_refused else contextlib.nullcontext(),
     ):
         writer.check_ticket(mock.Mock(quantization=terms))
+
+
+def test_sums_conflict_if_only_a_weight_of_the_merged_trunk_differs():
+    """100a + 10b and 20a + 10b give a. A group of a split has another trunk."""
+
+    def describe_sum(trunk_weight, tasks):
+        updates = [create_update("a:1", 1.0, trunk_weight), create_update("b:1", 1.0, 10)]
+        updates[0].members = {"x": MemberWeight(100, 100.0), "y": MemberWeight(5, 5.0)}
+        return describe_members(updates, tasks)
+
+    earlier = msgspec.json.decode(msgspec.json.encode(describe_sum(100, "xy")), type=SumMembers)
+
+    assert earlier.conflicts_with(describe_sum(20, "xy"))
+    assert not earlier.conflicts_with(describe_sum(100, "xy"))
+    assert not earlier.conflicts_with(describe_sum(5, "y"))

@@ -110,6 +110,11 @@ def accepts_incomplete_sums(state: ClusterState) -> bool:
     return _has_version_5(state)
 
 
+def keeps_reserved_sums(state: ClusterState) -> bool:
+    """Whether a task's change keeps the leases of a sum that may have left its site."""
+    return _has_version_5(state)
+
+
 def has_unextended_gateway_wait(state: ClusterState) -> bool:
     """Whether the wait for an offline gateway is bounded by the lease's timeout as granted."""
     return _has_version_5(state)

@@ -56,7 +56,10 @@ def describe_members(updates: Sequence[Update], tasks: Sequence[str]) -> SumMemb
     by_box = {parse_lease_id(update.lease)[0]: update for update in updates}
     boxes = tuple(sorted(by_box))
     weights = {task: [float(by_box[x].get_member_weight(task)) for x in boxes] for task in tasks}
-    return SumMembers(boxes, {x: compute_digest(msgspec.json.encode(weights[x])) for x in tasks})
+    if len(tasks) > 1:  # The trunk has its own weights. Each set of tasks trains it differently.
+        trunk_key = compute_digest(" ".join(sorted(tasks)).encode())
+        weights[trunk_key] = [float(by_box[x].weight) for x in boxes]
+    return SumMembers(boxes, {x: compute_digest(msgspec.json.encode(weights[x])) for x in weights})
 
 
 def list_superseded_leases(lease_ids: Sequence[str]) -> list[str]:

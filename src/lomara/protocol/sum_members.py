@@ -12,7 +12,8 @@ from lomara.protocol.values import Digest, Name, parse_lease_id
 
 class SumMembers(Struct, frozen=True):
     boxes: Annotated[tuple[Name, ...], Meta(min_length=1, max_length=MAX_SUM_SIZE)]  # Sorted.
-    # By task: of the boxes' weights. Two sums that differ in one weight also reveal that box.
+    # Of the boxes' weights, by task and for a merged trunk. Two sums that differ in one weight
+    # also reveal that box.
     weight_digests: dict[Name, Digest]
     proposal_id: str = ""  # By which the gateway that proposed it can withdraw it. Empty: final.
 

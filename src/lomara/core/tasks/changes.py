@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from lomara.core.compatibility import has_evaluation_record, tracks_key_effects
+from lomara.core.compatibility import has_evaluation_record, keeps_reserved_sums, tracks_key_effects
 from lomara.core.context import Context
 from lomara.core.evaluations.ranking import record_ranking
 from lomara.core.evaluations.results import discard_evaluations, restart_evaluations
@@ -35,7 +35,7 @@ from lomara.core.leases.lifecycle import (
 )
 from lomara.core.leases.shared import iterate_shared_leases
 from lomara.core.rounds.sealing import advance_round, are_other_cells_idle, revoke_unusable_leases
-from lomara.core.state import ClusterState, Job, Task
+from lomara.core.state import ClusterState, Job, Lease, Task
 from lomara.core.tasks.bundles import check_bundle
 from lomara.core.tasks.count_limits import check_active_count
 from lomara.core.tasks.retention import apply_retention
@@ -92,7 +92,7 @@ def plan_change(
     earlier_count = 0
     if is_immediate and _is_lease_changed(task.spec, specs[name]):
         earlier_count = sum(entry.staleness == 0 for entry in job.open_round.entries)
-        earlier_count += _count_shared_leases(state, job)
+        earlier_count += _count_kept_leases(state, job)
     unpublished_count = 0
     if number == open_version:
         if (max_staleness := specs[name].max_staleness) < get_open_limit(
@@ -140,10 +140,19 @@ def ends_evaluation_early(state: ClusterState, task: Task, plan: ChangePlan) -> 
     )
 
 
-def _count_shared_leases(state: ClusterState, job: Job) -> int:
-    """Count the open leases on the latest version that continue for another group of a split."""
+def _is_kept_after_change(state: ClusterState, job: Job, lease: Lease) -> bool:
+    """The receipt of a lease from before a split holds for every group. With min_sum_size, the
+    boxes of a sum that may have left can repeat it only with the same weights."""
+    is_pooled = state.gateway_sites.get(state.boxes[lease.box].site, 1) > 1
+    if is_pooled and lease.sum_id and keeps_reserved_sums(state):
+        return True
+    return bool(list_sibling_jobs(state, lease, job))
+
+
+def _count_kept_leases(state: ClusterState, job: Job) -> int:
+    """Count the open leases on the latest version that _revoke_latest_leases would not revoke."""
     return sum(
-        bool(list_sibling_jobs(state, lease, job))
+        _is_kept_after_change(state, job, lease)
         for lease in get_job_leases(state, job)
         if lease.train
         and lease.decision == "open"
@@ -390,9 +399,8 @@ def _revoke_latest_leases(context: Context, job: Job) -> None:
     for lease in get_job_leases(state, job):
         if not lease.train or get_base_version(lease) != get_latest_version(state, job):
             continue
-        if list_sibling_jobs(state, lease, job):
-            continue  # Its receipt holds for every group, so plan_change counts it as earlier.
-        revoke_lease(context, lease)
+        if not _is_kept_after_change(state, job, lease):  # Else plan_change counts it as earlier.
+            revoke_lease(context, lease)
 
 
 def reopen_round(state: ClusterState, job: Job) -> None:
