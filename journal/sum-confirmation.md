@@ -65,8 +65,10 @@ Rounding the sum was rejected. It can exceed the members' norms, which the clust
 Commit `a61d7083` instead gave the four heaviest members noise of one rounding step, scaled back to each one's norm, with the results above.
 I removed it again: a version was then no longer the exact aggregation of its manifest, and the independent check found one off by 0.0019. I had run only the gateway's tests before it went in.
 
-The option left is to lease `native` updates at such a site, and have its gateway reject others, as it does coarse `quantized` ones. That is exact, and the sum on the wide-area link is float32 anyway.
-It needs the leader to plan a lease's upload by its site, and does not help a 16-bit model.
+Such a site is now leased `native` updates, and its gateway rejects others, as it does coarse `quantized` ones. That is exact, and the sum on the wide-area link is float32 anyway. It does not help a 16-bit model.
+It applies below a `min_sum_size` of 8. That bound is an estimate, not a measurement: eight values of 3 bits each fill the 24 bits of a sum.
+
+The scheduler learns the larger upload from each box's first lease. With two real agents, 4 MB updates and rounds of 5 s, no lease expired at 4 Mbit/s. At 1.5 Mbit/s each box's first lease did, and versions then came every 22 s.
 
 ## Short rounds
 

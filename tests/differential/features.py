@@ -6,6 +6,7 @@ occurred. If it changes a result, also add its documented formula to reference.p
 
 import copy
 from collections.abc import Callable, Mapping
+from dataclasses import replace
 from typing import Any
 
 from differential.comparison import list_differences
@@ -42,6 +43,17 @@ def require_effect(key: str, other_value: object) -> Callable[[RunRecord], bool]
         return bool(list_differences(changed))
 
     return has_effect
+
+
+def require_rounding(is_expected: bool) -> Callable[[RunRecord], bool]:
+    """Whether the updates are rounded as is_expected says. With a small min_sum_size, none is."""
+
+    def has_expected_rounding(record: RunRecord) -> bool:
+        if is_expected and not record.has_small_sums:
+            return require_effect("encoding", "native")(record)
+        return require_effect("encoding", "bfloat16")(replace(record, has_small_sums=False))
+
+    return has_expected_rounding
 
 
 def has_mixed_staleness(record: RunRecord) -> bool:
@@ -90,9 +102,9 @@ def move_site(_: LocalCluster, client: Client) -> None:
 
 FACTORS = {
     "encoding": {
-        "native": Feature(require_effect("encoding", "bfloat16")),
-        "bfloat16": Feature(require_effect("encoding", "native"), keys={"encoding": "bfloat16"}),
-        "int8": Feature(require_effect("encoding", "native"), keys={"encoding": "int8"}),
+        "native": Feature(require_rounding(False)),
+        "bfloat16": Feature(require_rounding(True), keys={"encoding": "bfloat16"}),
+        "int8": Feature(require_rounding(True), keys={"encoding": "int8"}),
         "quantized": Feature(
             require_effect("encoding", "native"),
             keys={"encoding": "quantized", "bits_per_parameter": 16},

@@ -46,6 +46,7 @@ class RunRecord:
     local_values: dict[str, list[tuple[str, list[float], list[float]]]] = field(
         default_factory=dict
     )
+    has_small_sums: bool = False  # Every site has a min_sum_size from 2 to 7.
 
     def list_updates(self) -> list[Json]:
         return [update for task in self.tasks.values() for update in task.list_updates()]

@@ -173,7 +173,10 @@ class TaskReference:
         if not is_statistic(self._spec, name):
             delta = delta / update.work_fraction
         delta = delta + self._residuals.get((update.box, name), 0)
-        sent = ROUNDINGS[self._spec.get("encoding", "native")](delta)
+        encoding = self._spec.get("encoding", "native")
+        if self._record.has_small_sums and encoding in ("bfloat16", "int8"):
+            encoding = "native"
+        sent = ROUNDINGS[encoding](delta)
         if not is_statistic(self._spec, name):
             self._residuals[update.box, name] = delta - sent
         return sent

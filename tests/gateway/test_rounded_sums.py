@@ -8,12 +8,19 @@ from unittest import mock
 import ml_dtypes
 import numpy as np
 import pytest
+from msgspec.structs import replace
+from support.evaluations import Site
 from support.gateway_updates import create_update
 
 from lomara.aggregator.commit import Batch
 from lomara.aggregator.sums import SpooledUpdate
+from lomara.aggregator.tickets import create_ticket
+from lomara.core.leases.lifecycle import find_lease
 from lomara.gateway.policy import GatewayPolicy
 from lomara.gateway.sums import GatewaySumWriter
+from lomara.leadership.gateways import create_round_deadlines
+from lomara.leadership.grants import GrantWriter
+from lomara.protocol.errors import LomaraError
 from lomara.protocol.tensors import (
     compute_digest,
     encode_update,
@@ -71,12 +78,46 @@ def measure_recovered_fraction(total, bodies):
     return np.mean(first_grid[errors.argmin(axis=1)] == expected)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="16.14")
+def grant_lease(encoding, min_sum_size, cluster_version=5):
+    """Return the state, and the ticket of a lease at the site."""
+    site = Site(min_sum_size, "a")
+    site.state.cluster_version = cluster_version
+    site.submit(encoding=encoding)
+    lease = find_lease(site.state, site.grant("a"))
+    ((_, order),) = GrantWriter(site.state).create_orders([lease])
+    return site.state, create_ticket(order.terms, order.leases[0], "site")
+
+
 @pytest.mark.parametrize("encoding", ["int8", "bfloat16"])
 async def test_sum_does_not_show_its_members(encoding):
-    bodies = create_bodies(encoding)
+    """The guesses have each update's grid in the task's encoding, which suffices for its sum."""
+    rounded, leased_encoding = create_bodies(encoding), grant_lease(encoding, 2)[1].encoding
+    assert measure_recovered_fraction(await compute_sum(rounded, encoding, 2), rounded) > 0.5
 
-    assert measure_recovered_fraction(await compute_sum(bodies, encoding, 2), bodies) < 0.03
+    total = await compute_sum(create_bodies(leased_encoding), leased_encoding, 2)
+
+    assert measure_recovered_fraction(total, rounded) < 0.03
+
+
+@pytest.mark.parametrize(
+    ("min_sum_size", "cluster_version", "expected_encoding"),
+    [(1, 5, "int8"), (2, 5, "native"), (7, 5, "native"), (8, 5, "int8"), (2, 4, "int8")],
+)
+def test_gateway_accepts_only_an_encoding_that_its_site_is_leased(
+    min_sum_size, cluster_version, expected_encoding
+):
+    state, ticket = grant_lease("int8", min_sum_size, cluster_version)
+    context = mock.Mock(policy=GatewayPolicy(min_sum_size=min_sum_size), get_memory_share=round)
+    refusal = pytest.raises(LomaraError, match="too few bits")
+
+    assert ticket.encoding == expected_encoding
+    with contextlib.closing(GatewaySumWriter(context, None, None)) as writer:
+        writer._gateway_rule.deadlines = create_round_deadlines(
+            state, state.jobs.values()
+        ).deadlines
+        writer.check_ticket(ticket)
+        with refusal if expected_encoding == "native" else contextlib.nullcontext():
+            writer.check_ticket(replace(ticket, encoding="int8"))
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="16.14")

@@ -110,6 +110,11 @@ def accepts_incomplete_sums(state: ClusterState) -> bool:
     return _has_version_5(state)
 
 
+def forces_native_updates(state: ClusterState) -> bool:
+    """Whether a site with a small min_sum_size is leased no `int8` or `bfloat16` update."""
+    return _has_version_5(state)
+
+
 def keeps_reserved_sums(state: ClusterState) -> bool:
     """Whether a task's change keeps the leases of a sum that may have left its site."""
     return _has_version_5(state)

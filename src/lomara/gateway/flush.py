@@ -177,6 +177,9 @@ class GatewayFlushRule(FlushRule):
     def accepts_incomplete_sums(self, ticket: Ticket) -> bool:
         return any(deadline.accepts_incomplete_sums for deadline in self._list_deadlines(ticket))
 
+    def forces_native_updates(self, ticket: Ticket) -> bool:
+        return any(deadline.forces_native_updates for deadline in self._list_deadlines(ticket))
+
     def is_abandoned(self, ticket: Ticket, now: float) -> bool:
         return not self._list_deadlines(ticket) or now > ticket.deadline + MAX_HOLD_SECONDS
 

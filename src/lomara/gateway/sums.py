@@ -39,7 +39,7 @@ from lomara.gateway.update_store import HeldUpdates, UpdateRecord
 from lomara.protocol import link
 from lomara.protocol.box import Receipt, Rejection
 from lomara.protocol.errors import RETRYABLE_CODES, LomaraError
-from lomara.protocol.gateways import MAX_SUM_SIZE
+from lomara.protocol.gateways import MAX_SUM_SIZE, needs_native_update
 from lomara.protocol.limits import NormExcess
 from lomara.protocol.sum_members import SumBase, SumMembers, create_sum_base
 from lomara.protocol.tensors import Layout, compute_digest
@@ -174,7 +174,10 @@ class GatewaySumWriter(SumWriter):
         self.withdraw_update(lease_id)
 
     def check_ticket(self, ticket: Ticket) -> None:
-        if self._min_sum_size > 1 and is_too_coarse(ticket.quantization):
+        is_rounded = needs_native_update(ticket.encoding, self._min_sum_size)
+        if (self._min_sum_size > 1 and is_too_coarse(ticket.quantization)) or (
+            is_rounded and self._gateway_rule.forces_native_updates(ticket)
+        ):
             raise LomaraError(
                 "conflict",
                 f"lease {ticket.lease} has too few bits a parameter for a sum with "

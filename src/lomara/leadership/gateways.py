@@ -10,7 +10,7 @@ from itertools import islice
 
 from msgspec.structs import replace
 
-from lomara.core.compatibility import accepts_incomplete_sums
+from lomara.core.compatibility import accepts_incomplete_sums, forces_native_updates
 from lomara.core.jobs.demand import can_publish, get_open_version
 from lomara.core.rounds.sealing import get_end_time, is_abort_due
 from lomara.core.state import ClusterState, Job
@@ -188,4 +188,5 @@ def _create_deadline(state: ClusterState, job: Job) -> link.RoundDeadline:
         latest_version=task.versions[-1].number,
         is_cancelled=task.status == "cancelled",
         accepts_incomplete_sums=accepts_incomplete_sums(state),
+        forces_native_updates=forces_native_updates(state),
     )

@@ -101,6 +101,7 @@ def _get_terms_key(lease: Lease) -> Hashable:
         lease.model_id,
         lease.base_versions,
         lease.quantization,
+        lease.is_native_forced,
     )
 
 
@@ -121,7 +122,7 @@ def _create_terms(state: ClusterState, lease: Lease) -> LeaseTerms:
         configs=[member.config for member in specs],
         tensor_orders=list_tensor_orders(specs),
         scalars=list_scalars(specs) + _list_markers(state, specs),
-        encoding=spec.encoding,
+        encoding="native" if lease.is_native_forced else spec.encoding,
         quantization=lease.quantization,
         train_seconds=spec.train_seconds,
         model=get_blob(state, lease.model_id),

@@ -5,11 +5,19 @@ from collections import defaultdict
 from collections.abc import Iterable
 
 from lomara.protocol.box import SiteGateways
+from lomara.protocol.tasks import RESIDUAL_ENCODINGS, Encoding
 
 # Cluster seconds. A gateway's policy may hold an update this long at most.
 MAX_HOLD_SECONDS = 600.0
 MAX_SUM_SIZE = 256  # Updates in one sum of a gateway.
 MAX_GATEWAY_WORKER_COUNT = 64
+# An exact float32 sum has 24 bits a value. This many rounded values of 3 bits each have as many.
+MIN_ROUNDED_SUM_SIZE = 8
+
+
+def needs_native_update(encoding: Encoding, min_sum_size: int) -> bool:
+    """Whether a sum of min_sum_size updates in `encoding` could be separated into them again."""
+    return encoding in RESIDUAL_ENCODINGS and 1 < min_sum_size < MIN_ROUNDED_SUM_SIZE
 
 
 def format_gateway_address(site: str, address: str) -> str:

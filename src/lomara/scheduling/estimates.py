@@ -75,7 +75,7 @@ def record_release(
     run_seconds = max(held.get_run_seconds(min(now, lease.deadline)), 1e-9)
     train_seconds, upload_seconds = release.train_seconds, release.upload_seconds
     megabits = job.upload_megabits
-    if lease.quantization:
+    if lease.quantization or lease.is_native_forced:
         megabits = count_upload_bytes(lease, release) * MEGABITS_PER_BYTE
     if is_complete:
         ratio = min(run_seconds / (held.planned_seconds + 1e-9), policy.SAFE_MARGIN)

@@ -145,8 +145,8 @@ class JobState:
         return self.upload_megabits * self._upload_factors.get(box_name, 1.0)
 
     def record_upload_size(self, lease: Lease, release: Release | None = None) -> None:
-        """A `quantized` update is larger from a box with more samples, or with min_sum_size."""
-        if lease.quantization is None:
+        """An update is larger with min_sum_size, and a `quantized` one also with more samples."""
+        if not (lease.quantization or lease.is_native_forced or lease.box in self._upload_factors):
             return
         factor = count_upload_bytes(lease, release) / self.job.expected_upload_bytes
         if factor > policy.ESTIMATE_TOLERANCE:

@@ -6,7 +6,7 @@ from itertools import chain
 from lomara.core.blobs import release_blob, retain_blob
 from lomara.core.boxes.receipts import get_recorded_answer, record_answer
 from lomara.core.commands import GrantLease
-from lomara.core.compatibility import has_evaluation_record
+from lomara.core.compatibility import forces_native_updates, has_evaluation_record
 from lomara.core.context import Context
 from lomara.core.evaluations.means import can_be_leased
 from lomara.core.evaluations.panels import NO_SAMPLES_ERROR, commit_empty_result
@@ -29,6 +29,7 @@ from lomara.core.updates.limits import record_empty_box, record_failed_lease, re
 from lomara.protocol.box import Receipt, Rejection, Release
 from lomara.protocol.eligibility import is_job_offered
 from lomara.protocol.errors import ErrorCode, LomaraError
+from lomara.protocol.gateways import needs_native_update
 from lomara.protocol.link import DisconnectBox, RevokeLease
 from lomara.protocol.values import create_lease_id
 
@@ -144,6 +145,14 @@ def create_lease(state: ClusterState, box: Box, job: Job, grant: GrantLease) -> 
     lease.memory_mb, lease.gpus = get_grant_resources(state, job, grant)
     if train and (quantization := choose_lease_quantization(state, job, box)):
         lease.quantization, lease.upload_bytes = quantization, quantization.max_bytes
+    min_sum_size = state.gateway_sites.get(box.site, 1)
+    if (
+        train
+        and needs_native_update(job.spec.encoding, min_sum_size)
+        and forces_native_updates(state)
+    ):
+        lease.is_native_forced = True
+        lease.upload_bytes = max(job.upload_bytes, job.download_bytes)
     lease.record_indexes = tuple([record_lease(state, state.tasks[x], box.site) for x in tasks])
     box.next_sequence += 1
     box.leases[lease.id] = lease

@@ -124,6 +124,7 @@ class SimulatedWork:
             grant.measure_affinity,
             grant.quantization.max_bytes if grant.quantization else math.inf,
             is_elastic,
+            is_native=grant.encoding == "native",
         )
         return SketchedUpdate(
             update.parts,

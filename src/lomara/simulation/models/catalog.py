@@ -99,6 +99,10 @@ class _TaskGroup:
         return create_encoder(self.padding_length, task.encoding, task.bits_per_parameter)
 
     @cached_property
+    def native_encoder(self) -> UpdateEncoder:
+        return create_encoder(self.padding_length, "native", None)
+
+    @cached_property
     def dataset(self) -> FederatedDataset:
         # A task without true_cluster is unrelated to every other.
         keys = [task.true_cluster or index for index, task in enumerate(self._tasks)]
@@ -139,6 +143,7 @@ class JobModel:
         measure_affinity: bool = False,
         max_bytes: float = math.inf,
         is_elastic: bool = False,
+        is_native: bool = False,
     ) -> SimulatedUpdate:
         """Train on the box's data. The result depends on nothing but the arguments."""
         base = self._load_network(model)
@@ -154,7 +159,8 @@ class JobModel:
         if is_elastic:
             delta = Network(base.family, delta.trunk / work_fraction, delta.heads / work_fraction)
         deltas = dict(zip(self._head_names, delta.get_heads(), strict=True))
-        parts, decoded = self._group.encoder.encode(
+        encoder = self._group.native_encoder if is_native else self._group.encoder
+        parts, decoded = encoder.encode(
             self._layout, deltas | {TRUNK_TENSOR: delta.trunk}, lease_id, max_bytes
         )
         sketches = {
