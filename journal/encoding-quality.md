@@ -50,6 +50,20 @@ Downloads include each box's first, which for the encoder has 7 MB of frozen wei
 - **Two round counts miss the target, and both are within the curves' noise.** With 8 updates the forecaster has 80% of its gain after 3 rounds, and then varies by 0.1 to 0.3 point around the 90% mark for 70 rounds.
   Its mean difference in each quarter of the run is within 0.03 point. The encoder's miss is 1.2 rounds, between versions that are scored 4 rounds apart, and it was -28% with two seeds.
 
+## After the fix for tensors of different scales
+
+The rounds of 8 updates were run again with 0.5.0 and with [the new objective](update-codec.md#tensors-of-different-scales), both against `native` of 0.5.0. The rounds of 50 were not.
+
+| Model | Points from `native` in 0.5.0, by seed | After | Uploaded bits a parameter | Downloaded |
+| --- | --- | --- | --- | --- |
+| `cnn` | -0.38, -0.09, +0.02 | +0.01, +0.13, -0.07 | 1.99, then 1.98 | 1.91, then 1.91 |
+| `encoder` | -0.16, +0.57, -0.06 | -0.60, +0.33, -0.19 | 1.91, then 1.91 | Not comparable |
+| `forecaster` | -0.05, +0.06, 0.00 | -0.07, -0.01, +0.01 | 1.85, then 1.85 | 1.86, then 1.86 |
+| `text` | +0.02, 0.00, +0.02 | +0.02, +0.04, +0.06 | 0.49, then 0.49 | 1.90, then 1.91 |
+
+- The encoder is lower for all three seeds, by 0.26 point on average, and one run misses the target. The two runs of the earlier encoder differ by 0.19 on average, so three seeds do not settle whether the fix costs it anything.
+- The encoder's downloads were 3.33 and 5.57 bits. The difference has the size of one download of its frozen weights for each box, which the first series shared with `native`.
+
 ## Not measured
 
 - **Convergence.** The round counts were set by the available CPU time. By a limit of 0.2 point in the last fifth, the cells that converged are the forecaster's, the text model's with 8 updates and the encoder's with 50. A falling learning rate flattens a curve, so longer runs could still gain.
