@@ -18,6 +18,14 @@ and "Proof" that the journal shows two cases that no rule can tell apart, or a b
 | 4.4 | One aggregation exceeds the memory budget | `aggregator/test_rounds.py::test_one_aggregation_fits_the_memory_budget` | Yes |
 | 4.11 | A late box has no partners | `core/test_min_sum_size.py::test_last_box_has_partners_after_a_slow_box_of_another_site_vanishes` | Proof |
 | 11.7 | A box whose training metric is never finite decides the best version | `core/test_evaluation_record.py::test_round_with_another_box_of_the_site_than_the_non_finite_one_has_no_advantage` | On paper |
+| 12.12 | With cells, a lowered `max_leases` is exceeded | `cells/test_known_stalls.py::test_lowered_max_leases_limits_the_sum_of_the_cells` | No |
+| 13.1 | A held-out site in another cell never evaluates | `cells/test_known_stalls.py::test_site_that_only_evaluates_gets_a_lease_of_a_task_with_max_leases` | No |
+| 13.2 | A small `max_leases` stays in one cell | `cells/test_known_stalls.py::test_both_sites_train_a_task_with_one_lease` | No |
+| 13.4 | A family with samples in different cells cannot train merged | `cells/test_known_stalls.py::test_merged_update_counts_if_its_empty_member_has_samples_elsewhere` | No |
+| 13.5 | A moved site's boxes never train again after `task recover` | `cells/test_known_stalls.py::test_box_whose_update_a_recovery_discarded_may_train_again` | No |
+| 13.16 | The scheduler suspends a lease on a box without suspension | `scheduling/test_known_defects.py::test_no_lease_is_suspended_on_a_box_without_suspension` | No |
+| 14.1 | A cancelled member costs its family the share | `scheduling/test_known_defects.py::test_cancelled_member_leaves_its_family_its_share` | No |
+| 9.11, 9.12 | The quorum is lost at full size | None; K18 and K19 show two of the causes | No |
 | 13.15 | Short rounds drop a pooled site's updates | `deterministic/test_short_pooled_rounds.py::test_every_update_finds_partners` | Yes |
 | 16.14 | A small pooled sum shows its `int8` or 16-bit updates | `gateway/test_rounded_sums.py::test_sum_does_not_show_its_members` | Yes |
 | 16.24 | Small columns of a tensor lose their signal | `aggregation/test_tensor_scales.py::test_update_keeps_a_column_of_a_small_scale` | On paper |

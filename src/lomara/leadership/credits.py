@@ -13,6 +13,7 @@ from lomara.protocol.patches import estimate_download_bytes
 from lomara.protocol.values import BYTES_PER_MEGABIT
 from lomara.scheduling.policy import SAFE_MARGIN
 
+_MIN_NOMINAL_FRACTION = 0.5  # Of a lease's nominal time. Honest leases seldom take less.
 # The credits of a worker that has advertised none.
 UNLIMITED_CREDITS = Credits(math.inf, math.inf, 2**31)
 # Real seconds. A shorter lease counts as this long, which bounds a worker's queue by that time.
@@ -59,8 +60,9 @@ class _JobUsage:
             seconds = self.nominal_seconds * self.finished_seconds / self.finished_nominal_seconds
             # The first leases to finish are the shortest, or one box's false releases. Until enough
             # have, each of the others counts with its nominal time.
-            missing_fraction = 1 - self.finished_count / min(self.start_count, HISTORY_LENGTH)
-            seconds += max(0.0, missing_fraction) * max(0.0, self.nominal_seconds - seconds)
+            if seconds < _MIN_NOMINAL_FRACTION * self.nominal_seconds:
+                missing_fraction = 1 - self.finished_count / min(self.start_count, HISTORY_LENGTH)
+                seconds += max(0.0, missing_fraction) * (self.nominal_seconds - seconds)
         else:
             seconds = max(self.nominal_seconds, state.time - self.first_start_time)
         self.lease_rate = 1 / max(state.clock.to_real_seconds(seconds), MIN_LEASE_SECONDS)
