@@ -26,3 +26,4 @@ if the clock, the cluster directory and the access records all go back together.
 
 Renumbering the outbox in the state machine would be simplest, but changes the replay at version 4. Editing the backup does not cover a recovery. So the receiving
 leader renumbers the message before it logs it. It does so only in a history with a computed ID: in one that 0.5.0 began, another range may be current in the other cell.
+Our guess that one cell's computed ID implies that of all was wrong for a mixed cluster and for an added cell ([16.25](bugs/bug-16.25-move-renumbers-current-leases.md)).

@@ -29,6 +29,11 @@ def has_user_record(state: ClusterState) -> bool:
     return _has_version_5(state)
 
 
+def moves_residual_history(state: ClusterState) -> bool:
+    """Whether a cell may send ResidualsMoved."""
+    return _has_version_5(state)
+
+
 # Operations across cells.
 
 

@@ -725,6 +725,8 @@ class ClusterState(Struct):
     user_serials: dict[str, str] = {}  # Of each user's latest certificate: see cluster/users.py.
     member_tenants: set[str] = set()  # Those that have had a member. Never iterated.
     user_record_start: str = ""  # ISO 8601. If set, user_serials may lack earlier certificates.
+    # By site: the history_id in the names of its residuals, if that is another cell's.
+    residual_history_ids: dict[str, int] = {}
 
     @property
     def is_root(self) -> bool:

@@ -54,16 +54,23 @@ _MAX_MARKER_COUNT = 128
 logger = logging.getLogger(__name__)
 
 
-def _create_member(state: ClusterState, spec: TaskSpec, task_id: str) -> Member:
+def _get_residual_history_id(state: ClusterState, lease: Lease) -> int:
+    """In a history that 0.5.0 began, each cell has its own ID, and a moved site keeps its first."""
+    if state.residual_history_ids and (box := state.boxes.get(lease.box)):
+        return state.residual_history_ids.get(box.site, state.history_id)
+    return state.history_id
+
+
+def _create_member(spec: TaskSpec, task_id: str, history_id: int) -> Member:
     """With a lossy encoding, add a pattern that matches no tensor and names the task's IDs.
 
     Agents of every release store the rounding residual of an update under the grant's members, so
     this keeps it from another task of the same name, and from another history.
     """
     patterns = spec.head_tensors
-    has_own_ids = (task_id, state.history_id) != (UNASSIGNED_TASK_ID, FIRST_HISTORY_ID)
+    has_own_ids = (task_id, history_id) != (UNASSIGNED_TASK_ID, FIRST_HISTORY_ID)
     if spec.encoding in RESIDUAL_ENCODINGS and has_own_ids:
-        patterns += (f"__task_{task_id}_history_{state.history_id}__",)
+        patterns += (f"__task_{task_id}_history_{history_id}__",)
     return Member(spec.name, patterns)
 
 
@@ -93,7 +100,7 @@ def _list_markers(state: ClusterState, specs: list[TaskSpec]) -> tuple[str, ...]
     return (*markers, BASE_SCALARS_MARKER) if markers and accepts_base_scalars(state) else markers
 
 
-def _get_terms_key(lease: Lease) -> Hashable:
+def _get_terms_key(state: ClusterState, lease: Lease) -> Hashable:
     return (
         lease.job,
         lease.task_ids,
@@ -102,6 +109,7 @@ def _get_terms_key(lease: Lease) -> Hashable:
         lease.base_versions,
         lease.quantization,
         lease.is_native_forced,
+        _get_residual_history_id(state, lease),
     )
 
 
@@ -112,9 +120,10 @@ def _create_terms(state: ClusterState, lease: Lease) -> LeaseTerms:
     spec, privacy = combine_specs(specs), specs[0].privacy
     tasks = state.find_tasks(lease.task_keys)
     limits = tuple(member.max_sample_count or MAX_BOUND for member in specs)
+    history_id = _get_residual_history_id(state, lease)
     return LeaseTerms(
         job=lease.job,
-        members=[_create_member(state, *pair) for pair in zip(specs, task_ids, strict=True)],
+        members=[_create_member(*pair, history_id) for pair in zip(specs, task_ids, strict=True)],
         base_versions=list(lease.base_versions),
         tenants=list(dict.fromkeys(member.tenant for member in specs)),
         dataset=spec.dataset,
@@ -180,7 +189,7 @@ class GrantWriter:
             ):
                 continue
             is_queued = lease.capacity_state == "queued"
-            if (shared := shared_terms.get(terms_key := _get_terms_key(lease))) is None:
+            if (shared := shared_terms.get(terms_key := _get_terms_key(state, lease))) is None:
                 if (shared := self._find_terms(lease)) is None:
                     continue
                 shared_terms[terms_key] = shared
@@ -251,7 +260,7 @@ class GrantWriter:
 
     def _get_terms(self, lease: Lease) -> LeaseTerms:
         """A key's terms change only with the open round, the limits and the model's copies."""
-        state, key = self._state, _get_terms_key(lease)
+        state, key = self._state, _get_terms_key(self._state, lease)
         cached_key, terms = self._terms.get(lease.job, (None, None))
         if (
             terms is None

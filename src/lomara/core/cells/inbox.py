@@ -43,6 +43,8 @@ def apply_messages(
                 moves.start_move(context, message)
             case messages.SiteExported():
                 moves.deliver_site(context, message)
+            case messages.ResidualsMoved():
+                moves.deliver_residual_history(state, message)
             case (
                 commands.EnrolBox()
                 | commands.RevokeTraining()

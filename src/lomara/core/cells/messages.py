@@ -219,6 +219,14 @@ class SiteExported(Tagged):
     tasks: list[MovedTask]
 
 
+class ResidualsMoved(Tagged):
+    """It precedes the site's SiteExported. See ClusterState.residual_history_ids."""
+
+    site: str
+    cell: int  # The target.
+    history_id: int
+
+
 Message = (
     RootSettings
     | ForwardedCommand
@@ -226,6 +234,7 @@ Message = (
     | SiteAssigned
     | SiteMoving
     | SiteExported
+    | ResidualsMoved
     | JobsChanged
     | QuotasChanged
     | MediansChanged

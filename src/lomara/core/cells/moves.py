@@ -12,12 +12,14 @@ from lomara.core.boxes.site_rules import get_declared_capacity, set_declared_cap
 from lomara.core.cells.messages import (
     MovedResults,
     MovedTask,
+    ResidualsMoved,
     SiteAssigned,
     SiteExported,
     SiteMoving,
 )
 from lomara.core.cells.outbox import broadcast_setting, send_message, send_to_root
 from lomara.core.cells.state import SiteMove
+from lomara.core.compatibility import moves_residual_history
 from lomara.core.context import Context
 from lomara.core.evaluations.comparison import is_empty_result
 from lomara.core.jobs.demand import refresh_evaluations
@@ -87,6 +89,9 @@ def _export_site(context: Context, site: str, move: SiteMove, boxes: list[Box]) 
         min_sum_size=min_sum_size,
         tasks=[item for item in tasks if item.contributors or item.versions],
     )
+    if moves_residual_history(state):
+        history_id = state.residual_history_ids.pop(site, state.history_id)
+        deliver_residual_history(state, ResidualsMoved(site, move.target, history_id))
     remove_boxes(context, [box.name for box in boxes])
     if state.is_root:
         deliver_site(context, message)
@@ -116,6 +121,17 @@ def _export_task(state: ClusterState, task: Task, box_names: set[str]) -> MovedT
 
 def _count_results(results: dict[str, BoxResult]) -> int:
     return sum(not is_empty_result(result) for result in results.values())
+
+
+def deliver_residual_history(state: ClusterState, message: ResidualsMoved) -> None:
+    """Record it if this cell is its target. Otherwise send it there, through the root."""
+    if message.cell == state.cell:
+        if message.history_id != state.history_id:
+            state.residual_history_ids[message.site] = message.history_id
+    elif state.is_root:
+        send_message(state, [message.cell], message)
+    else:
+        send_to_root(state, message)
 
 
 def deliver_site(context: Context, message: SiteExported) -> None:

@@ -10,7 +10,7 @@ from lomara.core.cells.messages import SiteExported
 from lomara.core.context import Context
 from lomara.core.leases.lifecycle import release_lease, revoke_lease
 from lomara.core.rounds.sealing import create_round
-from lomara.core.state import Box, ClusterState
+from lomara.core.state import Box, ClusterState, ReceiptArchive
 from lomara.protocol.box import Release
 from lomara.protocol.identifiers import COUNTER_RANGE, get_history_id
 
@@ -30,6 +30,7 @@ def start_history(context: Context, history_id: int | None) -> None:
     if history_id is not None:
         state.history_id = history_id
         state.sequence_floor = history_id * COUNTER_RANGE
+        state.residual_history_ids = {}
         _renumber_rounds(state)
     for box in state.boxes.values():
         if history_id is None:
@@ -41,12 +42,18 @@ def start_history(context: Context, history_id: int | None) -> None:
 def renumber_moving_site(state: ClusterState, message: SiteExported) -> None:
     """Bring the boxes that were between two cells when the history started into it.
 
-    All cells must have state.history_id. This changes only `message`.
+    Where a leader of 0.5.0 drew a cell's history_id, that cell's current boxes are renumbered too,
+    so the new sequences must be unused. This changes only `message`.
     """
+    if get_history_id(state.sequence_floor) != state.history_id:
+        return  # Such a leader has imported another cell's floor, above which leases exist.
     exported = ClusterState(state.copy_count, receipt_archives=message.receipt_archives)
     for box in message.boxes:
         if get_history_id(box.next_sequence) != state.history_id:
-            _renumber_leases(exported, box, state.sequence_floor + 1)
+            archive = message.receipt_archives.get(box.name) or ReceiptArchive()
+            used = (*(end - 1 for _, end in archive.ranges), *archive.forgotten_sequences.values())
+            floors = [sequence for sequence in used if get_history_id(sequence) == state.history_id]
+            _renumber_leases(exported, box, max([state.sequence_floor, *floors]) + 1)
     if get_history_id(message.sequence_floor) != state.history_id:
         message.sequence_floor = state.sequence_floor
 

@@ -56,8 +56,8 @@ class CellLinks:
         self.root = RootPlanner(state)
         self._writer = ReportWriter(state, box_table)
         self._complete_jobs: set[str] = set()
-        # Whether a restore or a recovery gave all cells this one's history_id. Release 0.5.0 drew
-        # one for each cell, so a lease ID of another range may be current there.
+        # Whether history_id is the one that all cells compute after a restore or a recovery.
+        # Release 0.5.0 drew one for each cell, so a lease ID of another range may be current.
         self.has_shared_history = False
 
     @property
