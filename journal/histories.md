@@ -13,7 +13,8 @@ The options were compared by reading the code.
 | Each supervisor leaves a marker for its coordinator | A coordinator outside the group has none, and replicas that are ahead of the log need a second fence. |
 | Rebuild the highest log as the sole voter, as for a minority | Chosen. It raises the epochs and the generation before any coordinator can read, and supervisors of 0.5.0 can do it. |
 
-The highest log of a majority has every committed entry, so nothing more is lost. The command waits up to 30 s for the other survivors to vote. If the disks
+The highest log of a majority has every committed entry. We missed that it can have a corrupt one, which the other survivors must supply ([16.26](bugs/bug-16.26-recovery-spreads-corruption.md)).
+The command waits up to 30 s for the other survivors to vote. If the disks
 prove that no write is missing, it runs an ordinary cold start, and the history continues.
 
 ## One ID in all cells

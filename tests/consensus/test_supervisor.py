@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pytest
 from support.etcd import EtcdCluster, acquire_log, run_etcd_cluster
+from support.waiting import wait_until
 
 from lomara.config import ETCD_PEER_PORT
 from lomara.consensus.client import EtcdClient
@@ -130,6 +131,31 @@ async def test_forced_recovery_of_a_majority_keeps_the_last_write(etcd: EtcdClus
     async with connect_operator(etcd.local.directory) as operator:
         assert await operator.recover_quorum() == ["node2"]
     assert await etcd.read("node0") == [b"acknowledged"]
+
+
+async def test_forced_recovery_of_a_majority_replaces_corrupt_values(etcd: EtcdCluster) -> None:
+    """Each survivor has a flipped bit in another batch, so either log alone is unreadable."""
+    batches = {"node0": b"first acknowledged batch", "node1": b"second acknowledged batch"}
+    paths = {name: etcd.get_directory(name) / "data/etcd/member/snap/db" for name in batches}
+    for name, batch in batches.items():
+        await etcd.commit(name, batch)
+    await etcd.commit("node0", b"last")
+
+    def has_all_batches() -> bool:
+        return all(x in path.read_bytes() for x in batches.values() for path in paths.values())
+
+    await asyncio.to_thread(wait_until, has_all_batches)
+    await asyncio.sleep(1)  # etcd commits its database every 100 ms, and replays the rest.
+    etcd.kill(*etcd.names)
+    for name, batch in batches.items():
+        flipped = bytes([batch[0] ^ 1]) + batch[1:]
+        paths[name].write_bytes(paths[name].read_bytes().replace(batch, flipped))
+    etcd.start(*batches)
+    await etcd.wait_for_advice("node0", "waiting for node2,")
+    async with connect_operator(etcd.local.directory) as operator:
+        assert await operator.recover_quorum() == ["node2"]
+    for name in batches:
+        assert await etcd.read(name) == [*batches.values(), b"last"]
 
 
 async def test_forced_recovery_of_a_majority_with_an_old_disk_starts_a_history(

@@ -42,11 +42,23 @@ def has_valid_checksum(stored: KeyValue) -> bool:
     return all(_compare_header(stored))
 
 
+def is_corrupt(stored: KeyValue) -> bool:
+    """A plain value matches neither part of the header, so no flip makes one."""
+    return sum(_compare_header(stored)) == 1
+
+
+def is_original(candidate: KeyValue, corrupt_value: bytes) -> bool:
+    """Whether `candidate` is intact, and only its header or only its payload has changed since."""
+    return has_valid_checksum(candidate) and (
+        candidate.value[:_HEADER_BYTES] == corrupt_value[:_HEADER_BYTES]
+        or candidate.value[_HEADER_BYTES:] == corrupt_value[_HEADER_BYTES:]
+    )
+
+
 def extract_payload(stored: KeyValue) -> bytes:
-    """Raises LogCorrupt. A plain value matches neither part of the header, so no flip makes one."""
-    matches = _compare_header(stored)
-    if all(matches):
+    """Raises LogCorrupt."""
+    if has_valid_checksum(stored):
         return stored.value[_HEADER_BYTES:]
-    if any(matches):
+    if is_corrupt(stored):
         raise LogCorrupt(f"the value of {stored.key!r} does not match its checksum")
     return stored.value

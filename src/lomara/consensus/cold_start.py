@@ -111,7 +111,14 @@ class ColdStart:
                 sorted(self.reports),
             )
         new_history = History(allocate_number(history.last_number), history.generation + 1)
-        request = Start(self._attempt_id, new_history, as_sole_voter=True, cluster=cluster)
+        others = [self._reachable_nodes[x] for x in ranks if x != name and ranks[x] != LogRank()]
+        request = Start(
+            self._attempt_id,
+            new_history,
+            as_sole_voter=True,
+            cluster=cluster,
+            other_survivors=others,
+        )
         await self._supervisors.start([self._reachable_nodes[name]], request, FORCED_START_SECONDS)
         timeout = Backoff(FORCED_START_SECONDS, FORCED_START_SECONDS)
         if not await self._wait_for_voter([name], timeout):

@@ -11,7 +11,7 @@ from pathlib import Path
 
 import aiohttp
 
-from lomara.config import SUPERVISOR_PORT, NodeConfig
+from lomara.config import SUPERVISOR_PORT, NodeConfig, NodeSpec
 from lomara.consensus.history import write_history
 from lomara.consensus.member import LocalMember
 from lomara.consensus.peers import CopyLog
@@ -41,15 +41,17 @@ async def copy_log(
     try:
         await asyncio.to_thread(write_history, directory, request.history)
         async with asyncio.timeout(timeout):
-            await _download_files(config, request, directory)
+            await download_log(config, request.source, request.attempt_id, directory)
         await asyncio.to_thread(_install_files, member, request, directory)
     finally:
         await asyncio.to_thread(shutil.rmtree, directory, ignore_errors=True)
 
 
-async def _download_files(config: NodeConfig, request: CopyLog, directory: Path) -> None:
-    address = config.get_address(request.source, SUPERVISOR_PORT)
-    url = f"https://{address}/v1/logs/{request.attempt_id}"
+async def download_log(
+    config: NodeConfig, source: NodeSpec, attempt_id: str, directory: Path
+) -> None:
+    """`source` must be prepared for attempt_id. Raises ClientError or OSError."""
+    url = f"https://{config.get_address(source, SUPERVISOR_PORT)}/v1/logs/{attempt_id}"
     connector = aiohttp.TCPConnector(ssl=config.credentials.create_client_context())
     async with aiohttp.ClientSession(connector=connector, raise_for_status=True) as session:
 

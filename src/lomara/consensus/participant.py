@@ -13,14 +13,7 @@ from lomara.config import NodeConfig
 from lomara.consensus.client import EtcdClient
 from lomara.consensus.log_copy import copy_log, list_log_files
 from lomara.consensus.member import QUORUM_CHECK_SECONDS, LocalMember
-from lomara.consensus.peers import (
-    CopyLog,
-    DiskReport,
-    Prepare,
-    Release,
-    Start,
-    select_latest_cluster,
-)
+from lomara.consensus.peers import CopyLog, DiskReport, Prepare, Release, Start
 from lomara.consensus.recovery import rebuild_as_sole_voter
 from lomara.protocol.errors import LomaraError
 from lomara.runtime.http import create_json_response
@@ -145,9 +138,7 @@ class ColdStartParticipant:
         member = self._member
         if message.as_sole_voter:
             logger.warning("forced recovery: this member becomes the only voter")
-            ssl_context = self._config.credentials.create_client_context()
-            cluster = select_latest_cluster(self._config.cluster, message.cluster)
-            await rebuild_as_sole_voter(member, message.history, cluster, ssl_context)
+            await rebuild_as_sole_voter(self._config, member, message)
         else:
             member.history = message.history
         member.start_from_disk()

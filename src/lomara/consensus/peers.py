@@ -101,6 +101,7 @@ class Start(Struct):
     history: History  # Stored on the disk once the member votes.
     as_sole_voter: bool = False
     cluster: ClusterConfig | None = None  # With as_sole_voter: the latest list that is known.
+    other_survivors: list[NodeSpec] = []  # With as_sole_voter: their logs replace corrupt values.
 
 
 class Release(Struct):

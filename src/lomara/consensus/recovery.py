@@ -6,17 +6,20 @@ Members that join later replay the log, and then disagree with the survivor.
 
 import asyncio
 import contextlib
+import logging
 import secrets
 import shutil
-import ssl
+from collections.abc import Awaitable, Callable
+from functools import partial
+from pathlib import Path
 
+import aiohttp
 import msgspec
 
-from lomara.config import ClusterConfig
-from lomara.consensus.checksums import LogCorrupt, add_checksum
+from lomara.config import ClusterConfig, NodeConfig, NodeSpec
+from lomara.consensus.checksums import LogCorrupt, add_checksum, is_corrupt, is_original
 from lomara.consensus.client import EtcdClient
 from lomara.consensus.corruption import decode_json_value
-from lomara.consensus.history import History
 from lomara.consensus.keys import (
     CLUSTER_KEY,
     GENERATION_KEY,
@@ -27,26 +30,33 @@ from lomara.consensus.keys import (
     list_log_keys,
 )
 from lomara.consensus.log import decode_head, get_first_epoch
+from lomara.consensus.log_copy import download_log
 from lomara.consensus.member import LocalMember
 from lomara.consensus.messages import KeyValue, get_range, put_key
-from lomara.consensus.peers import select_latest_cluster
+from lomara.consensus.peers import Start, select_latest_cluster
 from lomara.consensus.snapshots import Seed, install_seed
 from lomara.consensus.wal import commit_all_entries, list_segments
 from lomara.protocol.errors import LomaraError
+
+logger = logging.getLogger(__name__)
 
 TIMEOUT_SECONDS = 60.0
 KEYS_PER_REQUEST = 8  # This many snapshot chunks fit in one request.
 
 
-async def rebuild_as_sole_voter(
-    member: LocalMember, history: History, cluster: ClusterConfig, ssl_context: ssl.SSLContext
-) -> None:
+async def rebuild_as_sole_voter(config: NodeConfig, member: LocalMember, request: Start) -> None:
     """Replace the stopped member's disk. It is unchanged until the new one is complete.
 
-    `cluster` replaces the log's node list if the member has missed a change of it.
+    request.cluster replaces the log's node list if the member has missed a change of it.
     """
+    history, cluster = request.history, select_latest_cluster(config.cluster, request.cluster)
     shutil.rmtree(member.recovered_directory, ignore_errors=True)
-    values = await _read_member(member, ssl_context)
+    values = {}
+    if list_segments(member.directory):
+        copy_files = partial(_copy_directory, member.directory)
+        values = await _read_copy(config, member, copy_files)
+    for source in request.other_survivors:
+        await _repair_values(values, config, member, source, request.attempt_id)
     seed = None
     if HEAD_KEY not in values and member.history.id:  # The restored logs have not begun.
         seed = _read_seed(member)
@@ -73,27 +83,57 @@ async def rebuild_as_sole_voter(
     token = f"recovery-{secrets.token_hex(8)}"  # A new cluster ID shuts the old members out.
     async with (
         member.run_privately(member.recovered_directory, initial_cluster_token=token) as endpoint,
-        EtcdClient(lambda: [endpoint], ssl_context) as client,
+        EtcdClient(lambda: [endpoint], config.credentials.create_client_context()) as client,
     ):
         for start in range(0, len(operations), KEYS_PER_REQUEST):
-            request = operations[start : start + KEYS_PER_REQUEST]
-            await client.write([], request, timeout=TIMEOUT_SECONDS)
+            batch = operations[start : start + KEYS_PER_REQUEST]
+            await client.write([], batch, timeout=TIMEOUT_SECONDS)
         if seed:
             await install_seed(client, seed)
     member.replace_data(history)
 
 
-async def _read_member(member: LocalMember, ssl_context: ssl.SSLContext) -> dict[bytes, bytes]:
-    """Return all keys, with the effects of the member's uncommitted entries."""
-    if not list_segments(member.directory):
-        return {}
+async def _repair_values(
+    values: dict[bytes, bytes],
+    config: NodeConfig,
+    member: LocalMember,
+    source: NodeSpec,
+    attempt_id: str,
+) -> None:
+    """Replace corrupt `values` by those of `source`, which discards its log when it rejoins."""
+    corrupt_keys = {key for key, value in values.items() if is_corrupt(KeyValue(key, value))}
+    if not corrupt_keys:
+        return
+    logger.warning("reading %d corrupt values from the log of %s", len(corrupt_keys), source.name)
+    download_files = partial(download_log, config, source, attempt_id)
+    try:
+        others = await _read_copy(config, member, download_files)
+    except (aiohttp.ClientError, OSError, ValueError, LomaraError) as error:
+        raise LomaraError(
+            "unavailable",
+            f"this log is corrupt, and that of {source.name} cannot be read ({error!r}); "
+            f"repeat the recovery, and stop {source.name} if its disk is lost",
+        ) from error
+    for key in others.keys() & corrupt_keys:
+        if is_original(KeyValue(key, others[key]), values[key]):
+            values[key] = others[key]
+
+
+async def _copy_directory(source: Path, destination: Path) -> None:
+    await asyncio.to_thread(lambda: shutil.copytree(source, destination))
+
+
+async def _read_copy(
+    config: NodeConfig, member: LocalMember, copy_files: Callable[[Path], Awaitable[None]]
+) -> dict[bytes, bytes]:
+    """Return all keys of the etcd directory that copy_files creates, with uncommitted entries."""
     directory = member.directory.with_suffix(".source")
     shutil.rmtree(directory, ignore_errors=True)
-    await asyncio.to_thread(shutil.copytree, member.directory, directory)
+    await copy_files(directory)
     await asyncio.to_thread(commit_all_entries, directory)
     async with (
         member.run_privately(directory, force_new_cluster="true") as endpoint,
-        EtcdClient(lambda: [endpoint], ssl_context) as client,
+        EtcdClient(lambda: [endpoint], config.credentials.create_client_context()) as client,
     ):
         values = await _read_all_keys(client)
     shutil.rmtree(directory)
