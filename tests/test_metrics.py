@@ -137,3 +137,16 @@ def test_deviation_is_right_or_nan_with_a_warning(offset, step):
         assert np.isnan(moments.standard_deviation).all()
     else:
         assert moments.standard_deviation == pytest.approx(values.std(0), rel=0.01, abs=1e-3)
+
+
+def test_value_that_equals_a_float32_edge_is_in_the_bin_above_it():
+    edges = np.float32([0.1, 0.7, 0.9])
+
+    for values in (edges, edges.tolist(), [0.1, 0.7, 0.9]):
+        assert metrics.count_histogram(values, edges).tolist() == [0, 1, 1, 1]
+
+
+def test_float8_tensor_is_converted():
+    torch = pytest.importorskip("torch")
+
+    assert metrics.sum_moments(torch.ones(3).to(torch.float8_e4m3fn)).tolist() == [3, 3, 3]

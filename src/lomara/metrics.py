@@ -69,9 +69,10 @@ class Auroc:
 
 def convert_to_numpy(values: Any) -> NDArray[Any]:
     """A masked element becomes NaN, or NaT."""
-    if hasattr(values, "detach"):  # A PyTorch tensor, on any device. NumPy has no bfloat16.
+    if hasattr(values, "detach"):  # A PyTorch tensor, on any device. NumPy lacks some dtypes.
         values = values.detach().cpu()
-        values = values.float() if str(values.dtype) == "torch.bfloat16" else values
+        if str(values.dtype).startswith(("torch.bfloat16", "torch.float8")):
+            values = values.float()
     array = np.asarray(values)
     if np.ma.is_masked(values) or (
         array.ndim > 1 and any(map(np.ma.is_masked, _list_rows(values)))
@@ -98,8 +99,11 @@ def _convert_to_floats(values: object) -> Floats:
 
 
 def _convert_edges(edges: NDArray[Any]) -> Floats:
-    """An edge of a narrow dtype stands for its shortest decimal, as float32's 0.1 does for 0.1."""
-    return _convert_to_floats(edges.astype(str) if edges.dtype in _NARROW_DTYPES else edges)
+    """Both its exact value and its shortest decimal are on an edge of a narrow dtype."""
+    exact = _convert_to_floats(edges)
+    if edges.dtype not in _NARROW_DTYPES:
+        return exact
+    return np.minimum(exact, _convert_to_floats(edges.astype(str)))
 
 
 def _find_bins(values: NDArray[Any], edges: Floats) -> Counts:

@@ -165,3 +165,14 @@ network.load_state_dict(dict(zip(network.state_dict(), params.values())))
         train_model(create_runner(tmp_path, source, framework="pytorch"), tmp_path, model)
 
     assert get_error_type(failure.value) == "tensor_order"
+
+
+def test_difference_does_not_supply_omitted_local_tensors(tmp_path):
+    """The box refuses such a result, where the received values would hide the lost training."""
+    source = 'flare.send(flare.FLModel(params={"weight": [1.0]}, params_type="DIFF"))'
+    model = Model({name: np.zeros(1, np.float32) for name in ("weight", "bias", "head")})
+    model.unshared_names = {"head"}
+
+    result = train_model(create_runner(tmp_path, "flare.receive()\n" + source), tmp_path, model)
+
+    assert {name: array[0] for name, array in result.model.items()} == {"weight": 1, "bias": 0}

@@ -10,6 +10,7 @@ from lomara.cli.output import describe_metrics
 from lomara.client.tensorboard import list_scalars
 from lomara.protocol import routes
 from lomara.protocol.api import VersionInfo
+from lomara.protocol.values import BASE_SCALARS_MARKER
 from lomara.testing.api_cluster import MEMBER, create_spec, wait_until
 
 DIVERGED = {"not_finite.loss": 1.0, "accuracy": 0.5}
@@ -42,6 +43,17 @@ async def test_dashboard_shows_the_state_of_the_last_version(api_cluster, report
         await dashboard.expect_text(dashboard.view, expected)
         expected_row_count = 2 if reports[-1] is DIVERGED else 0  # The version's and the site's.
         assert await dashboard.get_row("not finite").count() == expected_row_count
+
+
+@pytest.mark.slow
+@requires_chromium
+async def test_dashboard_shows_the_means_of_the_latest_versions_base(api_cluster):
+    await publish_versions(api_cluster, {"loss": 0.375, BASE_SCALARS_MARKER: 1.0})
+    profile = api_cluster.create_profile(MEMBER)
+    async with open_dashboard(profile, fragment="compare?tasks=xray") as dashboard:
+        await dashboard.expect_text(dashboard.get_row("latest"), "0.375 (base)")
+        await dashboard.open_link("xray", "Base loss")
+        await dashboard.expect_text(dashboard.get_row("v1").first, "0.375")
 
 
 async def test_site_metrics_and_tensorboard_have_the_non_finite_reports(api_cluster):

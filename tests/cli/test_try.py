@@ -25,6 +25,10 @@ def train(model, context):
     if fault == "memory":
         train.ballast = b"x" * 200_000_000
         print("devices:", context.devices, __import__("os").environ["CUDA_VISIBLE_DEVICES"])
+    if context.config.get("has_base_scalars"):
+        scalars = {"loss": model["weight"].mean()}
+        model["weight"] += 1
+        return TrainResult(model, 1, scalars, has_base_scalars=True)
     model["weight"] += float("nan") if fault == "nan" else step
     return TrainResult(model, round(10 * step), {"loss": step, "dice": 1.0, "typo": 2.0})
 
@@ -73,6 +77,16 @@ def test_versions_follow_the_optimizer_and_the_weights(run_trial, tmp_path, enco
     assert model["weight"].mean() == pytest.approx(losses[-1] - 100, abs=1e-4)
     assert model["base"].tolist() == [1] * 7
     assert list(report["update_bytes"].values()) == sorted(report["update_bytes"].values())[::-1]
+
+
+def test_base_scalars_count_for_the_received_version(run_trial):
+    keys = {"config": {"has_base_scalars": True}, "best_metric": "loss"}
+
+    report = json.loads(run_trial("--versions", 2, "--json", **keys).stdout)
+
+    means = [(x["number"], x["metrics"], x["base_metrics"]) for x in report["versions"]]
+    assert means == [(1, {"loss": 1}, {"loss": 0}), (2, {}, {"loss": 1})]
+    assert not any("best_metric" in warning for warning in report["warnings"])
 
 
 def test_output_names_withheld_metrics_and_a_wrong_train_seconds(run_trial):

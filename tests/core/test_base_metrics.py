@@ -1,17 +1,24 @@
 """Training scalars that measure the base version, on the state machine alone."""
 
 import math
+from unittest import mock
 
+import msgspec
 import pytest
+from support.api_calls import create_call
 from support.cells import Cells
 from support.evaluations import create_scalars, send_release
 from support.scenario import Scenario
 from support.task_changes import get_terms
 
+from lomara.client.comparison import compare_tasks
+from lomara.coordinator.api.operations.statistics import list_results
+from lomara.coordinator.api.operations.versions import describe_version
 from lomara.core.tasks.retention import find_best_version
 from lomara.core.updates.metrics import compute_means
 from lomara.leadership.grants import GrantWriter
 from lomara.protocol import link
+from lomara.protocol.statistics_api import TaskResultList
 
 MARKER = "lomara.base_scalars"
 
@@ -91,3 +98,30 @@ def test_marker_waits_for_cluster_version_5(cluster_version):
     terms = get_terms(scenario, GrantWriter(scenario.state), scenario.grant("a"))
     assert (MARKER in terms.scalars) == (cluster_version == 5)
     assert describe_task(scenario)[0] == (0 if cluster_version == 5 else 1)
+
+
+def test_sites_mean_names_the_version_that_it_measured():
+    scenario = Scenario()
+    scenario.submit()
+    stale_lease = scenario.grant("b")
+    run_rounds(scenario, 3.0)
+    upload_loss(scenario, stale_lease, 9.0)
+    run_rounds(scenario, 1.0)
+
+    (site,) = scenario.state.tasks["task"].site_metrics.values()
+
+    assert (site.version, compute_means(site.means)) == (1, {"loss": 1.0})
+
+
+def test_comparison_ranks_the_latest_version_that_was_measured():
+    scenario = Scenario()
+    scenario.submit()
+    run_rounds(scenario, 3.0, 1.0)
+    task, client = scenario.state.tasks["task"], mock.Mock()
+    content = msgspec.json.encode(list_results(create_call(scenario, "")))
+    client.session.call.return_value = msgspec.json.decode(content, type=TaskResultList)
+    client.list_versions.return_value = [describe_version(task, x) for x in task.versions]
+
+    (row,) = compare_tasks(client, [], "loss", None, "best").tasks
+
+    assert (row.version, row.value) == (1, 1.0)

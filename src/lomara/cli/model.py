@@ -9,7 +9,14 @@ from typing import TYPE_CHECKING, Annotated, cast
 import typer
 
 from lomara.cli.options import JsonOption, ProfileOption, TaskArgument
-from lomara.cli.output import create_client, format_size, print_json, print_result, print_table
+from lomara.cli.output import (
+    create_client,
+    format_size,
+    label_training_means,
+    print_json,
+    print_result,
+    print_table,
+)
 from lomara.runtime.paths import expand_path
 
 if TYPE_CHECKING:
@@ -53,7 +60,9 @@ def list_versions(
                 version.update_count,
                 format_size(version.size),
                 "pinned" if version.pinned else "yes" if version.retained else "no",
-                version.metrics if version.epsilon is None else {"epsilon": version.epsilon},
+                label_training_means(version)
+                if version.epsilon is None
+                else {"epsilon": version.epsilon},
                 version.evaluation,
                 version.non_finite_counts,
                 version.evaluation_count,

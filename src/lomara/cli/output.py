@@ -10,6 +10,7 @@ import msgspec
 
 if TYPE_CHECKING:
     from lomara.client import Client
+    from lomara.protocol.api import VersionInfo
 
 # Long enough for a leader election, and short enough for an interactive command.
 RETRY_SECONDS = 8.0
@@ -91,3 +92,8 @@ def format_size(byte_count: int) -> str:
 def escape_controls(text: str) -> str:
     """Escape control characters, so that another user's text cannot drive the terminal."""
     return "".join(char if char.isprintable() else repr(char)[1:-1] for char in text)
+
+
+def label_training_means(version: "VersionInfo") -> dict[str, float]:
+    """Until a version has training metrics, return those that its updates measured on its base."""
+    return version.metrics or {f"base/{x}": mean for x, mean in version.base_metrics.items()}

@@ -15,6 +15,7 @@ from lomara.cli.output import (
     describe_metrics,
     format_size,
     format_value,
+    label_training_means,
     print_fields,
     print_json,
     print_result,
@@ -205,8 +206,7 @@ def _describe_boxes(task: TaskDetail) -> dict[str, str]:
 
 
 def _describe_training(version: VersionInfo) -> dict[str, str]:
-    means = version.metrics or {f"base/{x}": mean for x, mean in version.base_metrics.items()}
-    return describe_metrics(means, version.non_finite_counts, "training/")
+    return describe_metrics(label_training_means(version), version.non_finite_counts, "training/")
 
 
 def _describe_site_scalars(scalars: SiteScalars | None) -> tuple[str, dict[str, str]] | None:

@@ -51,6 +51,7 @@ def _print_version(version: "TrialVersion") -> None:
     parts = [f"version {version.number}"]
     for label, values in (
         ("training", version.metrics),
+        (f"training, measured on version {version.number - 1}", version.base_metrics),
         ("evaluation", version.evaluation),
         ("not finite", version.non_finite_names),
     ):

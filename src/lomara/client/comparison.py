@@ -123,9 +123,12 @@ def _remove_common_settings(rows: Sequence[ComparedTask]) -> None:
 
 
 def _select_version(client: "Client", result: TaskResult, source: str, version: str) -> VersionInfo:
-    """Without a best version, return the latest, or for an evaluation the latest complete one."""
+    """Without a best version, return the latest one whose metrics of `source` have arrived."""
     if version == "best" and result.best is not None:
         return result.best
+    if source == "training" and result.latest.base_metrics:
+        measured = (item for item in reversed(client.list_versions(result.name)) if item.metrics)
+        return next(measured, result.latest)
     required_count = 0 if source == "training" else result.spec.evaluation_box_count
     if result.latest.evaluation_count >= required_count:
         return result.latest

@@ -43,7 +43,9 @@ class ScriptRunner:
         if not (trained := result.params):
             raise ValueError(f"{self._script.name} sent an FLModel without params for training")
         if result.is_difference:
-            trained = {**model, **{name: model[name] + delta for name, delta in trained.items()}}
+            # An omitted local tensor stays omitted, so that the box reports its lost training.
+            shared = {name: model[name] for name in model if name not in model.unshared_names}
+            trained = shared | {name: model[name] + delta for name, delta in trained.items()}
         # NVFlare takes the metrics beside params as an evaluation of the received model.
         scalars = result.scalars or {}
         return TrainResult(trained, result.sample_count, scalars, has_base_scalars=True)

@@ -9,6 +9,7 @@ class TrialVersion(Struct):
     evaluation: dict[str, float] = {}
     arrays: dict[str, object] = {}  # The sums over the boxes, as nested lists.
     non_finite_names: list[str] = []  # Of the scalars that a mean omits on some box.
+    base_metrics: dict[str, float] = {}  # The means of its updates that measure the version before.
 
 
 class TrialReport(Struct):

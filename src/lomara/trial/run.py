@@ -25,7 +25,7 @@ from lomara.protocol.tasks import (
     list_tensor_orders,
 )
 from lomara.protocol.tensors import Buffer, compute_digest
-from lomara.protocol.values import create_lease_id, get_non_finite_marker
+from lomara.protocol.values import BASE_SCALARS_MARKER, create_lease_id, get_non_finite_marker
 from lomara.trial.boxes import TrialBox
 from lomara.trial.models import TrialModel
 from lomara.trial.report import TrialReport, TrialVersion
@@ -57,7 +57,7 @@ class Trial:
 
     async def run_rounds(self, on_version: Callable[[TrialVersion], None]) -> TrialReport:
         """Raises LomaraError at the first lease that fails."""
-        spec, settings, versions = self._spec, self._settings, []
+        spec, settings, versions = self._spec, self._settings, list[TrialVersion]()
         limits = [settings.version_count, spec.max_versions]
         limits.append(self.model.budget.last_version if self.model.budget else None)
         last_number = min(limit for limit in limits if limit is not None)
@@ -70,6 +70,8 @@ class Trial:
                 version = TrialVersion(number)
                 if number:
                     await self._train_version(version, boxes, is_final=number == last_number)
+                    if version.base_metrics and versions:
+                        versions[-1].metrics = version.base_metrics
                 if spec.evaluation_box_count:
                     await self._evaluate_version(version, evaluators)
                 if number or spec.evaluation_box_count:
@@ -109,7 +111,11 @@ class Trial:
                 raise LomaraError("invalid", message) from error
             updates.append(update)
         self.model.publish_version(terms, is_final=is_final)
-        version.metrics = self._average_scalars(version, updates)
+        means = self._average_scalars(version, updates)
+        if any(BASE_SCALARS_MARKER in x.scalars.get(self._spec.name, {}) for x in updates):
+            version.base_metrics = means
+        else:
+            version.metrics = means
 
     async def _evaluate_version(self, version: TrialVersion, boxes: list[TrialBox]) -> None:
         results = [(await self._run_lease(box, train=False)).metrics for box in boxes]
@@ -227,7 +233,9 @@ class Trial:
         self, versions: list[TrialVersion], train_seconds: float | None
     ) -> list[str]:
         spec, settings, warnings = self._spec, self._settings, []
-        reported = {name for x in versions for name in (*x.metrics, *x.evaluation, *x.arrays)}
+        trained = {name for x in versions for name in (*x.metrics, *x.base_metrics)}
+        evaluated = {name for x in versions for name in x.evaluation}
+        reported = trained | evaluated | {name for x in versions for name in x.arrays}
         if names := [name for name in settings.list_withheld_names(spec) if name in reported]:
             subject = "the given policy" if settings.site_policy else "a site's default policy"
             warnings.append(f"{subject} would withhold {', '.join(names)}")
@@ -241,8 +249,8 @@ class Trial:
                 f"a box evaluated {self._min_sample_count} samples, and would withhold its arrays "
                 f"under {min_count=}"
             )
-        ranked = [x.evaluation if spec.evaluation_box_count else x.metrics for x in versions]
-        if spec.best_metric and not any(spec.best_metric in means for means in ranked):
+        ranked = evaluated if spec.evaluation_box_count else trained
+        if spec.best_metric and spec.best_metric not in ranked:
             function = "evaluate" if spec.evaluation_box_count else "train"
             warnings.append(f"`{function}` returned no best_metric {spec.best_metric!r}")
         if train_seconds is not None:

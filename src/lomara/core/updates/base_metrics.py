@@ -28,7 +28,9 @@ def record_base_scalars(
 def publish_base_metrics(task: Task, version: Version, added: dict[int, BaseMetrics]) -> None:
     """Call before `version`, whose round collected them, is appended and ranked."""
     _separate_round_metrics(version)
-    for number, metrics in added.items():
+    for number, metrics in sorted(added.items()):
+        for site, means in metrics.sites.items():
+            means.version, task.site_metrics[site] = number, means
         if base := task.find_version(number):
             _separate_round_metrics(base)
             add_means(base.metrics, metrics.means)

@@ -4,7 +4,7 @@ import { createChart } from "./chart.js";
 import { createCheckbox, readList } from "./controls.js";
 import { createAlert, createElement, createEmptyState, createLink, createSection, createTable, setKey } from "./elements.js";
 import { formatMetric, MISSING } from "./format.js";
-import { createTaskBadge, getMetric, listMetricNames, readEvaluation, readTraining } from "./task_charts.js";
+import { createTaskBadge, getMetric, listMetricNames, readBase, readEvaluation, readTraining } from "./task_charts.js";
 
 export const MAX_COMPARED_COUNT = 16; // Eight colours, each solid and dashed.
 const COLOR_COUNT = 8;
@@ -16,7 +16,7 @@ async function fetchRun(fetchJson, name) {
   return { task, versions: new Map(versions.map((version) => [version.number, version])) };
 }
 
-// Returns {key, title, read}, where `read` takes a version. Those from held-out data are first.
+// Returns {key, title, read, readBaseMean}, whose functions take a version. Those from held-out data are first.
 function listMetrics(runs) {
   const versions = runs.flatMap((run) => [...run.versions.values()]);
   return [
@@ -27,6 +27,7 @@ function listMetrics(runs) {
       key: `${source}/${name}`,
       title: `${label} ${name}`,
       read: (version) => getMetric(version ? readAll(version) : {}, name),
+      readBaseMean: (version) => getMetric(version && source === "training" ? readBase(version) : {}, name).value,
     })),
   );
 }
@@ -68,9 +69,12 @@ function createRunTable(runs, metrics) {
     ["Task", ({ task }) => createLink(`tasks/${task.name}`, task.name)],
     ["State", ({ task }) => createTaskBadge(task)],
     ["Version", (run) => `v${getNumber(run)}, ${run.task.best_version === null ? "latest" : "best"}`],
-    ...metrics.map(({ title, read }) => {
-      const describe = ({ value, problem }) => problem || formatMetric(value);
-      return [title, (run) => describe(read(run.versions.get(getNumber(run)))), "number"];
+    ...metrics.map(({ title, read, readBaseMean }) => {
+      const describe = (version) => {
+        const [{ value, problem }, baseMean] = [read(version), readBaseMean(version)];
+        return problem || (value === null && baseMean !== null ? `${formatMetric(baseMean)} (base)` : formatMetric(value));
+      };
+      return [title, (run) => describe(run.versions.get(getNumber(run))), "number"];
     }),
     ...keys.map((key) => [key, (run) => settings.get(run).get(key) ?? MISSING]),
   ];

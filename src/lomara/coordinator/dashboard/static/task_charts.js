@@ -24,6 +24,8 @@ export function readMetrics(means = {}, nonFiniteCounts = {}, prefix = "") {
 }
 
 export const readTraining = (version) => readMetrics(version.metrics, version.non_finite_counts, "training/");
+// The means of a version's updates, if they measure the versions that those were trained from.
+export const readBase = (version) => readMetrics(version.base_metrics);
 export const readEvaluation = (version) => readMetrics(version.evaluation, version.non_finite_counts, "evaluation/");
 export const getMetric = (metrics, name) => (Object.hasOwn(metrics, name) ? metrics[name] : NO_METRIC);
 

@@ -42,6 +42,7 @@ import {
   createVersionCharts,
   getMetric,
   listMetricNames,
+  readBase,
   readEvaluation,
   readMetrics,
   readTraining,
@@ -153,9 +154,10 @@ const createMetricCell = ({ value, problem }) =>
   problem ? createElement("span", "bad", problem) : formatMetric(value);
 
 // getTraining and getEvaluation return an item's metrics by name.
-function listMetricColumns(items, getTraining, getEvaluation) {
+function listMetricColumns(items, getTraining, getEvaluation, getBase = () => ({})) {
   return [
     [getTraining, "Training"],
+    [getBase, "Base"],
     [getEvaluation, "Held-out"],
   ].flatMap(([getValues, label]) =>
     listMetricNames(items.map(getValues)).map((name) => [
@@ -180,7 +182,7 @@ function createVersionTable(status, task, versions) {
   const columns = [
     ["Version", createLabel],
     ["Published", formatPublication],
-    ...listMetricColumns(versions, readTraining, readEvaluation),
+    ...listMetricColumns(versions, readTraining, readEvaluation, readBase),
     task.privacy && ["ε spent", (version) => formatMetric(version.epsilon), "number"],
     ["Updates", (version) => formatCount(version.update_count), "number"],
     task.spec.evaluation_box_count > 0 && ["Evaluations", (version) => formatCount(version.evaluation_count), "number"],
