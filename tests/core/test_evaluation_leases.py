@@ -138,12 +138,14 @@ def test_lease_without_a_declared_scalar_fails(scenario, scalars):
     assert scenario.state.tasks["task"].error_counts == {"evaluate.no_evaluation": 1}
 
 
-def fail_pending(scenario, boxes, outcome="failed"):
+def fail_pending(scenario, boxes, outcome="failed", is_revoked=False):
     """Return the number of leases until the boxes get no further one."""
     lease_count = 0
     for _ in range(30):
         for box in sorted(list_pending(scenario).keys() & set(boxes)):
             lease = grant_evaluation(scenario, box, version=list_pending(scenario)[box][0])
+            if is_revoked:
+                scenario.report(link.BoxSent(Resolve(lease)))
             send_release(scenario, lease, outcome, "KeyError")
             lease_count += 1
         scenario.advance(301)
@@ -156,7 +158,7 @@ def fail_pending(scenario, boxes, outcome="failed"):
 def test_finished_task_stops_retrying_until_it_is_changed(scenario, outcome, expected_count):
     scenario.submit(max_versions=2, evaluation_box_count=3)
     publish_versions(scenario, 2)
-    assert fail_pending(scenario, "a", outcome) == expected_count
+    assert fail_pending(scenario, "a", outcome, is_revoked=outcome == "revoked") == expected_count
 
     scenario.apply(commands.UpdateTask("task", {"round_seconds": 600}, None))
     evaluate_pending(scenario)
@@ -175,10 +177,11 @@ def test_failing_box_gets_one_lease_of_each_new_version_and_still_trains(scenari
     assert (list(task.open_evaluations), task.error_counts) == ([3], {"evaluate.KeyError": 15})
 
 
-def test_failing_box_is_replaced(scenario):
+@pytest.mark.parametrize("outcome", ["failed", "revoked"])
+def test_failing_box_is_replaced(scenario, outcome):
     scenario.submit(max_versions=0, evaluation_box_count=1)
     [box] = list_pending(scenario)
-    assert fail_pending(scenario, box) == MAX_FAILURE_COUNT
+    assert fail_pending(scenario, box, outcome) == MAX_FAILURE_COUNT
 
     evaluate_pending(scenario)
     assert scenario.state.tasks["task"].status == "finished"

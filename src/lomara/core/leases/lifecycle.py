@@ -301,9 +301,10 @@ def _abandon_evaluation(context: Context, lease: Lease, error_type: str | None) 
     decide_lease(context, lease, "lease_ended")
 
 
-def _get_evaluation_error(state: ClusterState, release: Release, has_vanished: bool) -> str | None:
-    if release.outcome == "revoked":  # `evaluate` can be what kills the box's agent.
-        return "lost" if has_vanished and has_evaluation_record(state) else None
+def _get_evaluation_error(state: ClusterState, release: Release, was_suspended: bool) -> str | None:
+    """The lease is open, so nothing has revoked it."""
+    if release.outcome == "revoked":  # A box that lacks the grant of a suspended lease says so.
+        return "lost" if has_evaluation_record(state) and not was_suspended else None
     defaults = {"expired": "timeout", "failed": "failed", "refused": "refused"}
     return release.error_type or defaults.get(release.outcome, "no_evaluation")
 
@@ -322,7 +323,7 @@ def release_lease(
         return
     state = context.state
     box = state.boxes[lease.box]
-    has_vanished = not lease.running  # If its result is still open.
+    was_suspended = lease.running and lease.suspended
     stop_lease(context, lease, release.outcome, state.time, release)
     if lease.capacity_state == "stopped_queued":
         box.leases[lease.predecessor_id].successor_id = ""
@@ -341,7 +342,7 @@ def release_lease(
         lease.apply_result_event("claim")
     is_open = lease.result_state not in DECIDED_STATES
     if is_open and not lease.train:
-        _abandon_evaluation(context, lease, _get_evaluation_error(state, release, has_vanished))
+        _abandon_evaluation(context, lease, _get_evaluation_error(state, release, was_suspended))
         return
     if release.outcome == "uploaded" and release.error_type:  # A merged member failed.
         count_error(state, lease, release.error_type)
