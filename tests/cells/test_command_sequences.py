@@ -3,6 +3,7 @@
 LOMARA_SEED_COUNT sets the number of sequences.
 """
 
+import contextlib
 import itertools
 import os
 from collections import Counter, defaultdict, deque
@@ -202,6 +203,16 @@ class CellSequences:
         cell = self.random.choice(self.cells)
         blob_ids = [blob_id for blob_id in cell.state.blobs if cell.draw_bool(0.3)]
         cell.request(commands.SetUnreadableBlobs(blob_ids, []))
+        self.exchange_counts()
+        state = self.root.state
+        for task in list(state.tasks.values()):
+            with contextlib.suppress(LomaraError):
+                if any(group.is_rollback for group in plan_recovery(state, task)):
+                    self.root.request(commands.RevokeTraining(task.job))
+                    self.exchange_counts()
+            self.root.request(commands.RecoverTask(task.spec.name))
+
+    def exchange_counts(self):
         for _ in range(3):
             for other in self.cells:
                 other.leader.advance(other.state.time + 0.05)
@@ -209,8 +220,6 @@ class CellSequences:
                     other.leader.cells.receive(*other.inbox.popleft())
                 other.leader.cells.plan_counts()
                 other.commit_batch()
-        for name in list(self.root.state.tasks):
-            self.root.request(commands.RecoverTask(name))
 
     def check_cells(self):
         root = self.root.state

@@ -27,7 +27,7 @@ BUNDLES = ("1" * 64, "2" * 64)
 PRIVACY = {"clip_norm": 1.0, "max_epsilon": 8.0, "noise_multiplier": 1.0}
 CELL_COMMAND_TYPES = {
     *(commands.AddCell, commands.AssignSite, commands.ApplyMessages),
-    *(commands.SetMedians, commands.SetQuotas, commands.SetRemoteCounts),
+    *(commands.SetMedians, commands.SetQuotas, commands.SetRemoteCounts, commands.RevokeTraining),
 }
 OUTCOMES = ("uploaded", "evaluated", "revoked", "expired", "failed", "refused")
 CONFIGS = [{"rate": 1}, {"rate": 1.0}, {"rate": True}, {"rate": 2, "layers": [1, [2]]}]
