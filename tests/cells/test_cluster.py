@@ -105,8 +105,8 @@ def test_site_of_another_cell_lists_no_key_that_an_earlier_sdk_refuses(client):
 
 
 def test_pending_list_has_the_updates_of_every_cell(client):
+    client.get_site("south").pause()  # Before the submission, so that its box gets no lease.
     submit_task(client, "thin", min_updates=4, target_updates=4, max_staleness=1, train_seconds=60)
-    client.get_site("south").pause()
     client.update_task("thin", {"min_updates": 3, "target_updates": 3})
     wait_until(lambda: len(client.list_pending_leases("thin").leases) == 2)
 
