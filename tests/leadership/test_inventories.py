@@ -4,6 +4,7 @@ import pytest
 from support.leader import MODEL_ID, Leader
 
 from lomara.core.blobs import add_blob
+from lomara.core.commands import SetDraining
 from lomara.leadership.inventories import (
     DISK_FAILURE_SECONDS,
     INVENTORY_INTERVAL_SECONDS,
@@ -62,6 +63,14 @@ def test_node_without_a_directory_loses_its_copies_and_receives_none(leader):
 
     assert leader.count_under_replicated() == 1
     assert set(leader.collect_copy_targets(3 * COPY_TIMEOUT_SECONDS)) == {"c"}
+
+
+def test_drain_counts_only_the_copies_that_are_listed_after_it(leader):
+    leader.files["a"] = []
+    leader.controller.apply(SetDraining("c", True))  # In another cell, no action precedes it.
+
+    assert leader.count_under_replicated() == 1
+    assert leader.collect_copy_targets(1) == ["a"]
 
 
 def test_restarted_node_counts_only_after_its_inventory(leader):

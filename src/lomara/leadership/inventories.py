@@ -57,6 +57,7 @@ class InventoryMonitor:
         # By node. A lookup inserts, also in the order of a set, so results sort the keys.
         self._disks: defaultdict[str, _Disk] = defaultdict(_Disk)
         self._unlogged_versions: list[UnloggedVersion] | None = None
+        self._draining_nodes = set(self._state.draining_nodes)
 
     def record_connection(self, worker: WorkerInfo) -> None:
         disk = self._disks[worker.node]
@@ -73,6 +74,12 @@ class InventoryMonitor:
         """Count no copy until its node has listed it again."""
         for disk in self._disks.values():
             self._expire_inventory(disk)
+
+    def _expire_after_new_drain(self) -> None:
+        """Another cell can commit a drain after the request for it has failed as pending."""
+        previous_nodes, self._draining_nodes = self._draining_nodes, set(self._state.draining_nodes)
+        if self._draining_nodes - previous_nodes:
+            self.expire_inventories()
 
     def _expire_inventory(self, disk: _Disk) -> None:
         state = self._state
@@ -105,6 +112,7 @@ class InventoryMonitor:
         }
 
     def request_inventories(self, workers_by_node: dict[str, list[str]]) -> None:
+        self._expire_after_new_drain()
         state = self._state
         for node, names in workers_by_node.items():
             disk = self._disks[node]
@@ -189,6 +197,7 @@ class InventoryMonitor:
         return disk.problem
 
     def find_confirmed_nodes(self, responsive_workers: dict[str, Worker]) -> set[str]:
+        self._expire_after_new_drain()
         return {
             node
             for node in self.group_linked_workers(responsive_workers)
