@@ -26,6 +26,7 @@ and "Proof" that the journal shows two cases that no rule can tell apart, or a b
 | 13.16 | The scheduler suspends a lease on a box without suspension | `scheduling/test_known_defects.py::test_no_lease_is_suspended_on_a_box_without_suspension` | No |
 | 14.1 | A cancelled member costs its family the share | `scheduling/test_known_defects.py::test_cancelled_member_leaves_its_family_its_share` | No |
 | 9.11, 9.12 | The quorum is lost at full size | None; K18 and K19 show two of the causes | No |
+| 11.13 | A recovery drops the training metrics of the updates that it keeps beside a lost sum | `cells/test_rounds.py::test_recovery_keeps_the_metrics_of_the_other_sums_of_a_cell` | On paper |
 | 13.15 | Short rounds drop a pooled site's updates | `deterministic/test_short_pooled_rounds.py::test_every_update_finds_partners` | Yes |
 | 16.14 | A small pooled sum shows its `int8` or 16-bit updates | `gateway/test_rounded_sums.py::test_sum_does_not_show_its_members` | Yes |
 | 16.24 | Small columns of a tensor lose their signal | `aggregation/test_tensor_scales.py::test_update_keeps_a_column_of_a_small_scale` | On paper |

@@ -179,6 +179,40 @@ def test_rollback_at_cluster_version_4_waits_for_the_leases_of_other_cells(cells
     assert run_recovery(cells) == leases
 
 
+def test_rollback_at_cluster_version_4_waits_for_the_lease_of_an_offline_box(cells):
+    offline, uploaded = lose_latest_model(cells)
+    cells.root.state.cluster_version = 4
+    cells.first.upload(uploaded)
+    cells.first.report(link.BoxLeft("d", 1, 0.0))
+    cells.advance(1)
+
+    with pytest.raises(LomaraError, match="may still acknowledge"):
+        run_recovery(cells)
+    cells.first.join("d", uploaded=[offline], connection=2)
+    assert cells.first.store_sum(offline).acknowledged == [offline]
+    cells.advance(1)
+    assert run_recovery(cells) == [uploaded, offline]
+
+
+def test_recovery_of_an_earlier_version_counts_the_kept_updates_of_every_cell(cells):
+    info = link.WorkerInfo("node1/0", "node1", "", "", "", 10**9)
+    cells.root.apply(commands.StartSession(info, "session"))
+    cells.submit(max_staleness=2)
+    lost_id, stale_lease = cells.root.get_job().model_id, cells.first.grant("d")
+    cells.root.train("a")
+    cells.publish()
+    cells.first.upload(stale_lease)
+    kept = [stale_lease, *cells.root.train("b"), *cells.first.train("d"), *cells.second.train("g")]
+    cells.apply(commands.SetUnreadableBlobs([lost_id], []))
+    cells.advance(1)
+
+    [loss] = recovery.preview_recovery(create_call(cells.root)).losses
+
+    assert (loss.lost_earlier_versions, loss.kept_update_count) == ([0], 4)
+    cells.apply(commands.RecoverTask("task"))
+    assert cells.publish() == sorted(kept)
+
+
 def test_recovery_is_not_previewed_from_the_reports_of_an_unlinked_cell(cells):
     lose_latest_model(cells)
     cells.root.links.disconnect(1)

@@ -52,6 +52,7 @@ class RoundCount(Record):
     # Of the sealed round too. Listed only while the job has an unreadable input.
     pending_sums: tuple[PendingSum, ...] = ()
     sites: tuple[str, ...] = ()  # Of box_count, sorted. Listed only if min_sites exceeds 1.
+    extra_update_count: int = 0  # The updates beyond box_count. No rule reads it.
 
 
 class Quota(Record):

@@ -185,6 +185,7 @@ def _count_round(state: ClusterState, job: Job) -> RoundCount:
         expects_updates=any(is_update_expected(state, job, name) for name in job.leases),
         expects_last_updates=next(iterate_last_round_leases(state, job), None) is not None,
         awaits_shared_lease=must_await_shared_lease(state, job),
+        extra_update_count=len(current.entries) - len(current.boxes),
     )
     report_time = state.get_time_after(2 * REPORT_INTERVAL_SECONDS)
     is_abort_near = abort_seconds and report_time >= current.open_time + abort_seconds

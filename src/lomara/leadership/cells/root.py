@@ -58,6 +58,7 @@ def add_counts(counts: Sequence[RoundCount]) -> RoundCount:
         is_complete=all(count.is_complete for count in counts),
         pending_sums=tuple(item for count in counts for item in count.pending_sums),
         sites=tuple(sorted({site for count in counts for site in count.sites})),
+        extra_update_count=sum([count.extra_update_count for count in counts]),
     )
 
 

@@ -109,6 +109,13 @@ def _describe_limit(task: Task, job: Job, restored_version: int) -> str:
     return ""
 
 
+def _count_pending_updates(job: Job) -> int:
+    """Those of the other cells are from their last reports, or their parts of the sealed round."""
+    count = job.open_round.remote
+    remote_count = count.box_count + count.extra_update_count if count else 0
+    return remote_count + sum(len(pending.entries) for pending in list_pending_rounds(job))
+
+
 def preview_recovery(call: Call) -> TaskRecovery:
     state, task = call.state, call.get_task()
     job, name = state.jobs[task.job], task.spec.name
@@ -135,8 +142,7 @@ def preview_recovery(call: Call) -> TaskRecovery:
     losses = [loss for group in groups for loss in _list_losses(group, latest)]
     histories = find_lost_histories(state, task)
     if histories and not groups:
-        pending_count = sum(len(pending.entries) for pending in list_pending_rounds(job))
-        unchanged = GroupRecovery([name], latest, False, [], pending_count, False)
+        unchanged = GroupRecovery([name], latest, False, [], _count_pending_updates(job), False)
         losses = _list_losses(unchanged, latest)
     warnings = [
         _describe_limit(state.tasks[loss.task], job, loss.restored_version)
@@ -173,7 +179,8 @@ def _prepare_rollback(state: ClusterState, task: Task) -> Change | None:
     if prepares_rollback(state):
         commands: list[Command] = [RevokeTraining(job.name)]
         return Change(commands, task.spec.name, is_prepared=lambda: has_current_counts(state, job))
-    if job.open_round.remote and job.open_round.remote.expects_updates:
+    # held_count has the leases of offline boxes, which can return with their updates.
+    if (count := job.open_round.remote) and (count.expects_updates or count.held_count):
         raise LomaraError(
             "unavailable",
             f"other cells may still acknowledge updates of task {task.spec.name!r}, so nothing was "
