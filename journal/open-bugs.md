@@ -27,6 +27,19 @@ and "Proof" that the journal shows two cases that no rule can tell apart, or a b
 | 14.1 | A cancelled member costs its family the share | `scheduling/test_known_defects.py::test_cancelled_member_leaves_its_family_its_share` | No |
 | 9.11, 9.12 | The quorum is lost at full size | None; K18 and K19 show two of the causes | No |
 | 11.13 | A recovery drops the training metrics of the updates that it keeps beside a lost sum | `cells/test_rounds.py::test_recovery_keeps_the_metrics_of_the_other_sums_of_a_cell` | On paper |
+| 12.14 | `trainer-log` prints a concurrent lease of another tenant | `agent/test_concurrent_lease_logs.py::test_log_of_a_failed_lease_omits_a_concurrent_lease` | No |
+| 12.16 | Spools exceed their budget after `cell add` | `cells/test_spool_budget.py::test_spools_fit_the_budget_after_a_cell_is_added` | No |
+| 12.18 | A cancelled task's partial uploads stay until their deadlines | `aggregator/test_cancelled_uploads.py::test_cancellation_drops_a_partial_upload` | No |
+| 13.11 | A bundle's download never resumes | `api/test_bundle_download.py::test_bundle_arrives_although_connections_drop` | No |
+| 13.14 | S3 uploads have no checksum header, and `prune` leaves multipart uploads | `deployment/test_s3_uploads.py::test_upload_has_the_checksum_that_object_lock_requires`, `test_prune_aborts_an_interrupted_multipart_upload` | No |
+| 15.1 | A deleted task's page acts on a new task of its name | `api/test_dashboard_open_bugs.py::test_page_of_a_deleted_task_does_not_pause_a_new_task_of_its_name` | No |
+| 15.2 | A comparison does not mark a task that diverged after its best version | `api/test_dashboard_open_bugs.py::test_comparison_marks_a_task_that_diverged_after_its_best_version` | No |
+| 15.3 | The dashboard compares partial evaluations | `api/test_dashboard_open_bugs.py::test_comparison_shows_the_latest_complete_evaluation` | No |
+| 15.4 | A tenant's share includes tasks that ended long ago | `api/test_listed_health.py::test_tenant_share_omits_a_task_that_ended_before_the_window` | No |
+| 15.5 | Other alerts hide the warning that a page is outdated | `api/test_dashboard_open_bugs.py::test_outdated_page_has_a_visible_warning_without_a_quorum` | No |
+| 15.6 | An action that took effect is reported as failed | `api/test_dashboard_open_bugs.py::test_action_whose_reply_times_out_is_not_reported_as_failed` | No |
+| 15.7 | A task with too few working boxes looks healthy for a round | `api/test_listed_health.py::test_task_with_too_few_working_boxes_is_stalled_before_its_round_ends` | No |
+| 15.8 | The download of a dropped version shows no message | `api/test_dashboard_open_bugs.py::test_download_of_a_dropped_version_shows_a_message` | No |
 | 13.15 | Short rounds drop a pooled site's updates | `deterministic/test_short_pooled_rounds.py::test_every_update_finds_partners` | Yes |
 | 16.14 | A small pooled sum shows its `int8` or 16-bit updates | `gateway/test_rounded_sums.py::test_sum_does_not_show_its_members` | Yes |
 | 16.24 | Small columns of a tensor lose their signal | `aggregation/test_tensor_scales.py::test_update_keeps_a_column_of_a_small_scale` | On paper |

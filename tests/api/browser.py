@@ -32,7 +32,7 @@ class Dashboard:
 
 
 @asynccontextmanager
-async def open_dashboard(profile, width=1280, fragment=""):
+async def open_dashboard(profile, width=1280, fragment="", error_statuses=("503",)):
     """Fail on a script error, a violation of the security policy or a request to another origin."""
     async with (
         serve_dashboard(profile) as login_url,
@@ -47,5 +47,5 @@ async def open_dashboard(profile, width=1280, fragment=""):
         page.on("request", lambda request: origins.add(URL(request.url).origin()))
         await page.goto(f"{login_url}#{fragment}")
         yield Dashboard(page)
-        assert [text for text in problems if "503" not in text] == []
+        assert [text for text in problems if not any(x in text for x in error_statuses)] == []
         assert origins == {URL(login_url).origin()}

@@ -23,9 +23,9 @@ class Replicas:
         frame = link.ReportFrame(1, [link.BoxJoined(1, hello) for hello in hellos])
         self.leader.receive(WORKER_INFO.name, self._session, frame)
 
-    def submit_task(self, name):
-        keys = {"dataset": "data", "trainer": "trainer", "min_updates": 1}
-        spec = TaskSpec(name=name, tenant=name, train_seconds=100, round_seconds=200, **keys)
+    def submit_task(self, name, **keys):
+        defaults = {"tenant": name, "dataset": "data", "trainer": "trainer", "min_updates": 1}
+        spec = TaskSpec(name=name, **defaults | {"train_seconds": 100, "round_seconds": 200} | keys)
         model = Blob(create_blob_id(self.leader.state.time, name), name, 1000, ["node0"])
         self.leader.apply(SubmitTask(spec, ModelInfo(1000, 250, 1.0), model))
 
