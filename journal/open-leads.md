@@ -19,9 +19,25 @@ The testers, all models, had no time for these. None was repeated with a control
 - With round trips of 3.2 s between all aggregators, nothing is published. A cut-off site's first election takes 34 to 54 s.
 - Tracebacks: uvloop's "handler is closed" during upgrades from `d384105`, a `RuntimeError` of a gateway that was stopped during a fetch, and "Fatal error on SSL protocol" under overload.
 - When a stopped agent continued, its revoked lease overlapped the replacement by 0.3 s, one over `max_leases`. Another lease started at a paused site, and was revoked within 1 ms.
+- Submitting a model of 1.1 to 2 GB changed the leader in 2 of 6 runs on a loaded machine, before admission was changed.
+- `list_sites()` once omitted a connected site.
+- At 10 Mbit/s between the coordinators, a lagging etcd member restarted empty.
+- In a rolling upgrade, a task that was still running after the last node's restart kept the wrong `best` of version 4's rules. Probably the raise came later.
 
 ## From reading
 
+- A revoked site's gateway may delay the raise to version 5.
+- `rotate finish` may miss a user's second profile.
+- A drained node that still runs causes needless handovers of cells.
+- A gateway keeps old send times and cached models after a restore. Its copies of held updates from memory are not counted in its spool's budget.
+- The blob ports have no check of the cell, so a shifted `--base-port` may reach another cell's worker.
+- `--unset tensor_order` keeps the recorded order.
+- Frozen bfloat16 tensors that a trainer returns as float32 may be refused.
+- A box's files of local tensors have no checksum.
+- Nobody has examined the eviction of a gateway's held evaluations.
+- A follower repeats an action after 3 s, while the abandoned one stays queued at the leader.
+- `task compare` fetches each task's changes with their configs.
+- Adding a scalar and then setting `max_versions = 0` may give a mean of only some results.
 - Workload files have no `target_updates`, so `bench workload` and `bench faults` never reach a round with one commit.
 - A submission does not name the sites of other cells that will withhold a metric.
 - The timeout of a request for a subtotal follows the sums' stored size, which for packed sums omits their decoding. The reducer then adds them itself.
