@@ -141,6 +141,18 @@ def test_keyframe_keeps_every_value_of_a_tensor_with_one_sign(sign, deviation):
     np.testing.assert_allclose(round_to_keyframe(values), values, rtol=1 / 32)
 
 
+@pytest.mark.parametrize("sign", [1, -1])
+@pytest.mark.parametrize("axis", range(2))
+def test_keyframe_keeps_a_vector_with_one_sign_in_a_stack_of_vectors(axis, sign):
+    generator = np.random.default_rng(8)
+    means, deviations = generator.standard_normal(20_000), generator.lognormal(0, 1, 20_000)
+    values = np.float32(sign * np.stack([means, deviations], axis))
+
+    actual, expected = (x.take(1, axis) for x in (round_to_keyframe(values), values))
+
+    np.testing.assert_allclose(actual, expected, rtol=1 / 32)
+
+
 @pytest.mark.parametrize("scale", [1e-2, 1e-5])
 @pytest.mark.parametrize("axis", range(3))
 def test_keyframe_keeps_a_slice_of_a_small_scale(axis, scale):

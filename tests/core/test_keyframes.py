@@ -106,3 +106,33 @@ def test_keyframe_that_trains_to_invalid_tensors_is_replaced_by_the_exact_model(
     exact_id = scenario.state.tasks["task"].versions[0].model_id
     expected_id = exact_id if is_dropped else scenario.keyframe.model.id
     assert scenario.grant_lease("b").model_id == expected_id
+
+
+def report_exception(scenario, lease):
+    scenario.report(link.BoxSent(Release(lease.id, "failed", error_type="LinAlgError")))
+
+
+def report_rejection(scenario, lease):
+    scenario.report(link.UpdateRejected(lease.id, "invalid", "its norm exceeds the limit"))
+
+
+@pytest.mark.parametrize("report_failure", [report_exception, report_rejection])
+@pytest.mark.parametrize(
+    ("cluster_version", "seconds", "update_count", "is_dropped"),
+    [(5, 120, 1, True), (5, 110, 1, False), (5, 120, 2, False), (4, 120, 1, False)],
+)
+def test_any_failure_drops_the_keyframe_of_an_overdue_round_under_its_minimum(
+    report_failure, cluster_version, seconds, update_count, is_dropped
+):
+    scenario = LargeModelScenario()
+    scenario.state.cluster_version = cluster_version
+    scenario.submit(encoding="quantized", min_updates=2, target_updates=3, abort_seconds=100)
+    scenario.report(scenario.create_composition())
+    scenario.get_job().open_round.open_time += seconds  # As after an abort.
+    scenario.advance(seconds)
+    for box in "ab"[:update_count]:
+        scenario.upload(scenario.grant(box))
+
+    report_failure(scenario, scenario.grant_lease("c"))
+
+    assert (scenario.get_job().keyframe_id is None) == is_dropped

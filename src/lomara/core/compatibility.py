@@ -103,7 +103,7 @@ def accepts_exact_statistics(state: ClusterState) -> bool:
 
 
 def drops_keyframe_on_failure(state: ClusterState) -> bool:
-    """Whether a job drops its keyframe once a lease of it has given invalid tensors."""
+    """Whether a job drops its keyframe after a lease of it has failed."""
     return _has_version_5(state)
 
 

@@ -11,6 +11,9 @@ from lomara.core.state import ClusterState, Job, StoredPatch
 from lomara.protocol.link import StoredKeyframe
 from lomara.protocol.patches import KEYFRAME_BASE, MIN_KEYFRAME_MODEL_BYTES, has_patches
 
+# After this many round_seconds under min_updates, any failure drops the keyframe.
+_OVERDUE_ROUND_COUNT = 2
+
 
 def needs_keyframe(state: ClusterState, job: Job) -> bool:
     """A task of one version gets none, since no later round could correct what its boxes saw."""
@@ -33,10 +36,25 @@ def release_keyframe(context: Context, job: Job) -> None:
     job.keyframe_id = None
 
 
-def drop_failed_keyframe(context: Context, job: Job, model_id: str) -> None:
-    """A lease of model_id has trained to invalid tensors, which the rounding may have caused."""
+def drop_failed_keyframe(context: Context, job: Job, model_id: str, error_type: str | None) -> None:
+    """A lease of model_id has failed or was rejected, which the rounding may have caused.
+
+    Most errors are a single box's, which must not cost the other boxes their saving.
+    """
+    state = context.state
     # The order for a sealed round's patch already names its base.
     is_droppable = model_id == job.keyframe_id and job.sealed_round is None
-    if is_droppable and drops_keyframe_on_failure(context.state):
+    if not (is_droppable and drops_keyframe_on_failure(state)):
+        return
+    if error_type == "invalid_tensors" or _is_first_round_overdue(state, job):
         release_keyframe(context, job)
         context.mark_job(job)
+
+
+def _is_first_round_overdue(state: ClusterState, job: Job) -> bool:
+    """An abort resets the round's open_time, so the time counts from the submission."""
+    submit_time = max(state.tasks[name].submit_time for name in job.tasks)
+    return (
+        job.open_round.box_count < job.spec.min_updates
+        and state.time >= submit_time + _OVERDUE_ROUND_COUNT * job.spec.round_seconds
+    )

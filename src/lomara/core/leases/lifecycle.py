@@ -352,9 +352,9 @@ def release_lease(
         if release.error_type == "no_samples":
             for job in get_lease_jobs(state, lease):
                 record_empty_box(context, job, lease.box)
-        elif release.error_type == "invalid_tensors":
+        elif release.outcome == "failed":
             for job in get_lease_jobs(state, lease):
-                drop_failed_keyframe(context, job, lease.model_id)
+                drop_failed_keyframe(context, job, lease.model_id, release.error_type)
         decide_lease(context, lease, "lease_ended")
     elif not is_open:
         _remove_lease(context, lease)

@@ -8,6 +8,7 @@ from lomara.core.compatibility import (
 )
 from lomara.core.context import Context
 from lomara.core.jobs.demand import get_latest_version, get_open_version
+from lomara.core.jobs.keyframes import drop_failed_keyframe
 from lomara.core.jobs.members import record_empty_members
 from lomara.core.leases.lifecycle import (
     count_error,
@@ -275,6 +276,7 @@ def reject_update(context: Context, report: UpdateRejected) -> None:
         if report.code == "invalid":
             # Only a receipt replaces the box's residual, which alone may exceed the limit.
             job.invalid_boxes.add(lease.box)
+            drop_failed_keyframe(context, job, lease.model_id, report.code)
         if report.excess and not is_private:
             record_excess(context, job, lease.box, report.excess, report.comparable_leases)
         else:

@@ -31,6 +31,7 @@ MIN_ROUNDED_SIZE = 4096  # In elements. Smaller tensors are exact.
 _LEVELS_PER_MEDIAN = 16  # The median magnitude is 16 to 32 steps.
 _MAX_SAMPLE_SIZE = 1 << 14
 _MIN_SLICE_SIZE = 8  # Fewer values can all be small by chance.
+_MAX_STACK_SIZE = 16  # An axis of up to this extent may stack unrelated vectors.
 
 
 def choose_keyframe_steps(model: Buffer, exact_names: Collection[str]) -> dict[str, float]:
@@ -85,6 +86,7 @@ def _measure_smallest_slice(tensor: Array) -> float:
     """Return the least of the largest magnitudes of the nonzero slices along any axis.
 
     A row or a column has its own scale if its feature does, as with inputs in raw units.
+    A stacked vector with one sign, such as deviations beside means, counts by its smallest value.
     """
     smallest = math.inf
     for axis, extent in enumerate(tensor.shape):
@@ -92,6 +94,9 @@ def _measure_smallest_slice(tensor: Array) -> float:
             slices = tensor.reshape(math.prod(tensor.shape[:axis]), extent, -1)
             highs, lows = slices.max(axis=0).max(axis=1), slices.min(axis=0).min(axis=1)
             smallest = min(smallest, _find_smallest_magnitude(np.maximum(highs, -lows)))
+            if extent <= _MAX_STACK_SIZE:
+                for index in np.flatnonzero((lows >= 0) | (highs <= 0)):
+                    smallest = min(smallest, _find_smallest_magnitude(slices[:, index].ravel()))
     return smallest
 
 
