@@ -8,11 +8,13 @@ import os
 import random
 import ssl
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
+from http import HTTPStatus
 from typing import Self, TypeVar
 
 import aiohttp
 import msgspec
+from aiohttp import hdrs
 
 from lomara.agent.control import ControlConnection, HeartbeatTimers
 from lomara.agent.gateways import KnownGateways
@@ -117,6 +119,7 @@ class Connector:
         self._insecure = insecure
         self._proxy_setting = proxy
         self._proxy = parse_proxy(proxy, "proxy") if proxy else None
+        self._partial_downloads: dict[str, bytearray] = {}  # By path.
         self._local_host = local_host
         # Separate queues keep a reconnection from waiting behind transfers.
         self._control_limiter = HandshakeLimiter()
@@ -220,19 +223,46 @@ class Connector:
         return await self._try_coordinators(route.method, path, data, timeout, decoder.decode)
 
     async def download(self, path: str, downlink: Link, clock: ClusterClock) -> bytes:
-        """Only a stall times out, because a slow link may need minutes."""
+        """Only a stall times out, because a slow link may need minutes.
+
+        It resumes after a dropped connection, and also in the next call, so the content of `path`
+        must be immutable.
+        """
+        content, headers = self._partial_downloads.pop(path, bytearray()), dict[str, str]()
+
+        def set_range() -> None:
+            headers[hdrs.RANGE] = f"bytes={len(content)}-"
 
         async def read_body(response: aiohttp.ClientResponse) -> bytes:
-            content = bytearray()
-            with Pacer(downlink, downlink.mbps, 0, math.inf, clock) as pacer:
-                async for part in response.content.iter_chunked(_DOWNLOAD_CHUNK_BYTES):
-                    content += part
-                    while pacer.moved_bytes < len(content):
-                        await pacer.acquire(len(content) - pacer.moved_bytes)
+            if not response.ok:
+                return await response.read()
+            if response.status != HTTPStatus.PARTIAL_CONTENT:
+                content.clear()
+            start_offset = len(content)
+            try:
+                with Pacer(downlink, downlink.mbps, 0, math.inf, clock) as pacer:
+                    async for part in response.content.iter_chunked(_DOWNLOAD_CHUNK_BYTES):
+                        content.extend(part)
+                        while (size := len(content) - start_offset - pacer.moved_bytes) > 0:
+                            await pacer.acquire(size)
+            finally:
+                set_range()
             return bytes(content)
 
         timeout = aiohttp.ClientTimeout(connect=_REQUEST_TIMEOUT_SECONDS, sock_read=_STALL_SECONDS)
-        return await self._try_coordinators("GET", path, None, timeout, bytes, read_body)
+        set_range()
+        while True:
+            previous_size = len(content)
+            try:
+                return await self._try_coordinators(
+                    "GET", path, None, timeout, bytes, read_body, headers
+                )
+            except LomaraError as error:
+                if error.code != "unavailable":
+                    raise
+                if len(content) <= previous_size:
+                    self._partial_downloads = {path: content}  # At most one, to bound memory.
+                    raise
 
     async def _try_coordinators(
         self,
@@ -242,6 +272,7 @@ class Connector:
         timeout: aiohttp.ClientTimeout,
         decode: Callable[[bytes], _Response],
         read_body: _BodyReader = aiohttp.ClientResponse.read,
+        headers: Mapping[str, str] | None = None,
     ) -> _Response:
         """Try each coordinator once, in random order."""
         failures = []
@@ -251,7 +282,7 @@ class Connector:
                     method,
                     f"https://{address}{path}",
                     data=data,
-                    headers={"Content-Type": "application/json"},
+                    headers={"Content-Type": "application/json", **(headers or {})},
                     ssl=self.ssl_context,
                     proxy=self._proxy.url if self._proxy else None,
                     proxy_headers=self._proxy.headers if self._proxy else None,

@@ -8,10 +8,12 @@ import asyncio
 import hashlib
 import logging
 import mmap
+import re
 import tempfile
 from collections import Counter
 from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Iterable, Iterator
 from contextlib import aclosing, asynccontextmanager, contextmanager, suppress
+from http import HTTPStatus
 from pathlib import Path
 from typing import IO, Any
 
@@ -42,7 +44,7 @@ from lomara.core.commands import AddBundle, SubmitTask
 from lomara.protocol import api, bundles
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.link import WorkerInfo
-from lomara.protocol.routes import DOWNLOAD_BLOB, PUSH_BUNDLE, Route
+from lomara.protocol.routes import DOWNLOAD_BLOB, PULL_BUNDLE, PUSH_BUNDLE, Route
 from lomara.protocol.spec_encoding import convert_to_table
 from lomara.protocol.tasks import FrozenInfo, TaskSpec
 from lomara.protocol.tensors import (
@@ -350,7 +352,12 @@ class BlobTransfers:
             response = web.StreamResponse(headers={api.DIGEST_HEADER: file.digest})
             if location.version is not None:
                 response.headers[api.VERSION_HEADER] = str(location.version)
-            remaining_bytes = response.content_length = file.size
+            offset = _parse_start_offset(request, file.size) if route is PULL_BUNDLE else 0
+            if offset:
+                response.set_status(HTTPStatus.PARTIAL_CONTENT)
+                response.headers[hdrs.CONTENT_RANGE] = f"bytes {offset}-{file.size - 1}/{file.size}"
+            remaining_bytes, body_size = file.size, file.size - offset
+            response.content_length = body_size
             if route.response is not bytes:
                 response.content_type = "application/json"
             chunks = self._read_blob(location)
@@ -359,11 +366,17 @@ class BlobTransfers:
             try:
                 async with aclosing(chunks):
                     async for chunk in chunks:
+                        # The bytes before `offset` are read too, for the check of the digest.
+                        skipped_bytes = max(remaining_bytes - body_size, 0)
                         remaining_bytes -= len(chunk)
+                        if skipped_bytes >= len(chunk):
+                            await self._wait_for_step(identity)
+                            continue
                         # The leader has just admitted the first chunk, and also admits the last.
-                        needs_leader = response.prepared and not remaining_bytes
+                        needs_leader = (response.prepared or offset > 0) and not remaining_bytes
                         await self._check_download(identity, needs_leader)
-                        await self._send_chunk(request, identity, response, chunk)
+                        part = chunk[skipped_bytes:] if skipped_bytes else chunk
+                        await self._send_chunk(request, identity, response, part)
             except (LomaraError, OSError) as error:
                 if not response.prepared:
                     raise
@@ -426,6 +439,12 @@ class BlobTransfers:
             return
         reason = "; ".join(errors) or f"none of its nodes {blob.nodes} is live"
         raise LomaraError("unavailable", f"cannot fetch blob {blob.id}: {reason}")
+
+
+def _parse_start_offset(request: web.Request, size: int) -> int:
+    """Only `Range: bytes=N-` is supported. HTTP lets a server answer any other with the whole."""
+    match = re.fullmatch(r"bytes=([0-9]{1,18})-", request.headers.get(hdrs.RANGE, ""))
+    return int(match[1]) if match and int(match[1]) < size else 0
 
 
 @contextmanager
