@@ -1,5 +1,9 @@
 """A Flower app and its mods, with frozen, local and bfloat16 tensors."""
 
+import importlib.util
+import runpy
+import sys
+
 import ml_dtypes
 import numpy as np
 import pytest
@@ -107,3 +111,11 @@ def test_app_gets_the_values_of_bfloat16_tensors(tmp_path, form, reply_dtype):
     deltas, _ = run_training(tmp_path, train, model, frozen=["base"])
 
     assert deltas["adapter"].tolist() == [1.5, 1.5]
+
+
+def test_connector_needs_no_module_that_flower_1_42_lacks(monkeypatch):
+    monkeypatch.setitem(sys.modules, "flwr.clientapp.mod.utils", None)
+
+    assert "intercept_replies" in runpy.run_path(
+        importlib.util.find_spec("lomara.agent.training.flower_mods").origin
+    )

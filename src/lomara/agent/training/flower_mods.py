@@ -3,10 +3,10 @@
 import copy
 import inspect
 from collections.abc import Callable
+from functools import reduce
 
 from flwr.app import Context, Message
 from flwr.clientapp import ClientApp
-from flwr.clientapp.mod.utils import make_ffn
 from flwr.clientapp.typing import ClientAppCallable, Mod
 
 _MOD_WRAPPER_NAME = "make_ffn.<locals>.wrap_ffn.<locals>.new_ffn"
@@ -34,4 +34,9 @@ def _append_mod(function: ClientAppCallable, last_mod: Mod) -> ClientAppCallable
         variables = inspect.getclosurevars(function).nonlocals
         mods.append(variables["_mod"])
         function = variables["_ffn"]
-    return make_ffn(function, [*mods, last_mod]) if mods else function
+    return reduce(_apply_mod, [last_mod, *reversed(mods)], function) if mods else function
+
+
+def _apply_mod(function: ClientAppCallable, mod: Mod) -> ClientAppCallable:
+    """Flower's own make_ffn is in different modules in the supported releases."""
+    return lambda message, context: mod(message, context, function)
