@@ -30,7 +30,6 @@ and "Proof" that the journal shows two cases that no rule can tell apart, or a b
 | 12.14 | `trainer-log` prints a concurrent lease of another tenant | `agent/test_concurrent_lease_logs.py::test_log_of_a_failed_lease_omits_a_concurrent_lease` | No |
 | 12.16 | Spools exceed their budget after `cell add` | `cells/test_spool_budget.py::test_spools_fit_the_budget_after_a_cell_is_added` | No |
 | 12.18 | A cancelled task's partial uploads stay until their deadlines | `aggregator/test_cancelled_uploads.py::test_cancellation_drops_a_partial_upload` | No |
-| 13.11 | A bundle's download never resumes | `api/test_bundle_download.py::test_bundle_arrives_although_connections_drop` | No |
 | 13.14 | S3 uploads have no checksum header, and `prune` leaves multipart uploads | `deployment/test_s3_uploads.py::test_upload_has_the_checksum_that_object_lock_requires`, `test_prune_aborts_an_interrupted_multipart_upload` | No |
 | 15.1 | A deleted task's page acts on a new task of its name | `api/test_dashboard_open_bugs.py::test_page_of_a_deleted_task_does_not_pause_a_new_task_of_its_name` | No |
 | 15.2 | A comparison does not mark a task that diverged after its best version | `api/test_dashboard_open_bugs.py::test_comparison_marks_a_task_that_diverged_after_its_best_version` | No |

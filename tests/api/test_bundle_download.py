@@ -36,16 +36,7 @@ async def forward_connection(address, max_bytes, client_reader, client_writer):
     )
 
 
-@pytest.mark.parametrize(
-    "max_connection_bytes",
-    [
-        2 * FILE_BYTES,
-        pytest.param(
-            MAX_CONNECTION_BYTES,
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="13.11"),
-        ),
-    ],
-)
+@pytest.mark.parametrize("max_connection_bytes", [2 * FILE_BYTES, MAX_CONNECTION_BYTES])
 async def test_bundle_arrives_although_connections_drop(
     api_cluster, tmp_path, max_connection_bytes
 ):
