@@ -42,7 +42,7 @@ leader took 168 to 427 MB/s before and 205 to 417 after. A fleet that did not sa
 
 ## Evaluations on a narrow link
 
-Bounding batches is not enough: 110 MB of evaluations would still precede every receipt in the worker's FIFO. So a worker defers them, and keeps each box's order.
+Bounding batches is not enough: 110 MB of evaluations would still precede every receipt in the worker's FIFO. So a worker defers them, and keeps each lease's order ([16.36](bugs/bug-16.36-deferred-evaluations-stall-training.md)).
 The reproduction sends counts, which now take one byte each, so these runs use fractions. 3,000 boxes report 4,096 values each.
 
 | Link | Pauses | Elections | Another task's receipts | Evaluations committed |

@@ -76,23 +76,40 @@ async def test_one_boxs_evaluations_do_not_delay_anothers():
     assert (await worker.commit_frames()).index(expected) == 1
 
 
-async def test_reports_of_each_box_keep_their_order():
+async def test_evaluation_delays_no_other_lease_of_its_box():
+    worker = RecordingLink()
+    worker._record_commit(link.OrderFrame("session", 0.0, 0, [], pause_seconds=1000.0))
+    deferred = [create_evaluation("box:1"), link.BoxSent(Release("box:1", "evaluated"))]
+    release = link.BoxSent(Release("box:2", "uploaded"))
+    for report in (*deferred, release):
+        worker.send_report(report)
+    await worker.send_available_frames()
+
+    assert [frame.reports for frame in worker.frames] == [[release]]
+    assert await worker.commit_frames() == [release, *deferred]
+
+
+@pytest.mark.parametrize("lease_count", [1, 3])
+async def test_reports_of_each_lease_and_its_connections_keep_their_order(lease_count):
     generator, worker = random.Random(0), RecordingLink()
     capacity = Capacity(1, 4.0, 20.0, 50.0, ("data",), ("trainer",))
-    sent = {f"box{index}": [] for index in range(5)}
+    boxes = [f"box{index}" for index in range(5)]
+    sent = {(box, index): [] for box in boxes for index in range(lease_count)}
     for number in range(1, 400):
-        box = generator.choice(list(sent))
-        uploaded = [f"{box}:{10**9}"] * generator.choice([0, 1000])
+        box, index = generator.choice(list(sent))
+        lease, uploaded = f"{box}:{index + 1}", [f"{box}:{10**9}"] * generator.choice([0, 1000])
         report = generator.choice(
             [
-                create_evaluation(f"{box}:{number}"),
-                link.BoxSent(Release(f"{box}:{number}", "evaluated")),
-                link.EvaluationHeld(f"{box}:{number}"),
+                create_evaluation(lease, [number + 0.5, *VALUES[1:]]),
+                link.BoxSent(Release(lease, "evaluated", patch_count=number)),
+                link.EvaluationHeld(lease),
                 link.BoxLeft(box, number, 0.0),
                 link.BoxJoined(number, Hello(1, box, "site", capacity, [], uploaded)),
             ]
         )
-        sent[box].append(msgspec.msgpack.encode(report))
+        is_connection = isinstance(report, link.BoxLeft | link.BoxJoined)
+        for lease_index in range(lease_count) if is_connection else [index]:
+            sent[box, lease_index].append(msgspec.msgpack.encode(report))
         worker.send_report(report)
 
     received = list(map(msgspec.msgpack.encode, await worker.commit_frames()))

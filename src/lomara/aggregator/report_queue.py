@@ -1,7 +1,7 @@
 """The reports that wait for a frame. Evaluations and large hellos never delay other boxes' reports.
 
-Such a report is *deferred*, and so is every later one of its box until it has been sent, which
-keeps each box's order. The boxes with deferred reports take turns.
+Such a report is *deferred*, and so is every later one of its lease until it has been sent. A report
+of a box's connection keeps its order with all of that box's. The boxes take turns.
 """
 
 from collections import Counter, OrderedDict, deque
@@ -32,6 +32,7 @@ class _Item(NamedTuple):
     encoded: bytes
     source: str  # The box, or for a mean its task. Empty for the worker's own reports.
     is_bulk: bool
+    lease: str = ""  # Empty if the report affects every lease of its source.
 
 
 class FrameContent(NamedTuple):
@@ -45,14 +46,14 @@ def _create_item(report: link.Report) -> _Item:
         if isinstance(message, Evaluation) and message.arrays:
             report = link.BoxSent(replace(message, arrays=compact_arrays(message.arrays)))
         box = message.lease.rpartition(":")[0]
-        return _Item(_encode(report), box, isinstance(message, Evaluation))
+        return _Item(_encode(report), box, isinstance(message, Evaluation), message.lease)
     encoded = _encode(report)
     if isinstance(report, link.BoxJoined):
         return _Item(encoded, report.hello.box, len(encoded) > MAX_ORDINARY_HELLO_BYTES)
     if isinstance(report, link.BoxLeft):
         return _Item(encoded, report.box, False)
     if isinstance(report, link.EvaluationHeld):
-        return _Item(encoded, report.lease.rpartition(":")[0], False)
+        return _Item(encoded, report.lease.rpartition(":")[0], False, report.lease)
     if isinstance(report, link.EvaluationsPooled):
         return _Item(encoded, f"task {report.task}", True)
     return _Item(encoded, "", False)
@@ -62,6 +63,7 @@ class ReportQueue:
     def __init__(self) -> None:
         self._items: deque[_Item] = deque()
         self._deferred: OrderedDict[str, deque[_Item]] = OrderedDict()  # By source.
+        self._deferred_counts: Counter[tuple[str, str]] = Counter()  # By source and lease.
         self._source_bytes: Counter[str] = Counter()
         self._total_bytes = 0
 
@@ -88,21 +90,35 @@ class ReportQueue:
         size = 0
         while self._items and len(reports) < MAX_REPORTS_PER_FRAME and size < FRAME_BYTES:
             item = self._items.popleft()
-            if item.is_bulk or item.source in self._deferred:
+            if item.is_bulk or self._follows_deferred_item(item):
                 self._deferred.setdefault(item.source, deque()).append(item)
+                self._deferred_counts[item.source, item.lease] += 1
             else:
                 size += self._take_item(item, reports)
         size, max_size = 0, min(max_deferred_bytes, DEFERRED_FRAME_BYTES)
         max_count = len(reports) + MAX_DEFERRED_REPORTS_PER_FRAME
         while self._deferred and len(reports) < max_count and size < max_size:
             source, items = self._deferred.popitem(last=False)
-            size += self._take_item(items.popleft(), reports)
+            size += self._take_deferred_item(items.popleft(), reports)
             # The release follows its evaluation at once, so that the box's slot is free.
             while items and not items[0].is_bulk and len(reports) < max_count and size < max_size:
-                size += self._take_item(items.popleft(), reports)
+                size += self._take_deferred_item(items.popleft(), reports)
             if items:
                 self._deferred[source] = items
         return FrameContent(reports, size)
+
+    def _follows_deferred_item(self, item: _Item) -> bool:
+        source, counts = item.source, self._deferred_counts
+        return source in self._deferred and (
+            not item.lease or (source, item.lease) in counts or (source, "") in counts
+        )
+
+    def _take_deferred_item(self, item: _Item, reports: list[msgspec.Raw]) -> int:
+        key = item.source, item.lease
+        self._deferred_counts[key] -= 1
+        if not self._deferred_counts[key]:
+            del self._deferred_counts[key]
+        return self._take_item(item, reports)
 
     def _take_item(self, item: _Item, reports: list[msgspec.Raw]) -> int:
         reports.append(msgspec.Raw(item.encoded))
