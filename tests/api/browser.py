@@ -47,5 +47,5 @@ async def open_dashboard(profile, width=1280, fragment="", error_statuses=("503"
         page.on("request", lambda request: origins.add(URL(request.url).origin()))
         await page.goto(f"{login_url}#{fragment}")
         yield Dashboard(page)
-        assert [text for text in problems if not any(x in text for x in error_statuses)] == []
+        assert all(any(x in text for x in error_statuses) for text in problems), problems
         assert origins == {URL(login_url).origin()}

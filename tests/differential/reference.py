@@ -176,6 +176,8 @@ class TaskReference:
         encoding = self._spec.get("encoding", "native")
         if self._record.has_small_sums and encoding in ("bfloat16", "int8"):
             encoding = "native"
+        if encoding == "int8" and is_statistic(self._spec, name):
+            encoding = "native"
         sent = ROUNDINGS[encoding](delta)
         if not is_statistic(self._spec, name):
             self._residuals[update.box, name] = delta - sent
