@@ -6,7 +6,9 @@ from support.evaluations import grant_evaluation
 from support.scenario import WORKER, Scenario
 
 from lomara.core.evaluations.arrays import decode_values
+from lomara.core.leases.lifecycle import find_lease
 from lomara.leadership.controller import Controller
+from lomara.leadership.expiry import MAX_DEFERRAL_SECONDS, PAUSE_GRACE_SECONDS, ExpiryQueue
 from lomara.leadership.formats import decode_batch, encode_batch
 from lomara.protocol import link
 from lomara.protocol.box import ARRAYS_FEATURE, Evaluation, Hello
@@ -54,3 +56,27 @@ def test_only_what_the_lease_asks_for_is_logged(scenario, value, bytes_per_value
     version = leader.state.tasks["task"].versions[0]
     assert version.evaluation_count == 1
     assert decode_values(version.site_arrays["site"]["scores"]).tolist() == [value] * 4096
+
+
+@pytest.mark.parametrize("pause_count", [0, 3, 1000])
+def test_only_an_evaluation_outlasts_its_deadline_while_the_leader_pauses_reports(pause_count):
+    scenario = Scenario()
+    scenario.submit(evaluation_box_count=3)
+    scenario.advance(1)
+    state, queue = scenario.state, ExpiryQueue(scenario.state)
+    lease_ids = grant_evaluation(scenario, "a"), scenario.grant("b")
+    leases = [find_lease(state, lease_id) for lease_id in lease_ids]
+    for lease in leases:
+        lease.deadline = state.time
+        queue.add(lease)
+    start_time, step_seconds, delays = state.time, PAUSE_GRACE_SECONDS / 2, {}
+    for index in range(1000):
+        if index < pause_count:
+            queue.record_pause(step_seconds)
+        state.time += step_seconds
+        for lease_id in queue.take_expired():
+            delays.setdefault(lease_id, state.time - start_time)
+
+    expected = min(pause_count * step_seconds + PAUSE_GRACE_SECONDS, MAX_DEFERRAL_SECONDS)
+    assert delays[lease_ids[0]] == pytest.approx(expected if pause_count else step_seconds, abs=5)
+    assert delays[lease_ids[1]] == step_seconds

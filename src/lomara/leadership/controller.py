@@ -148,7 +148,7 @@ class Controller:
         self._directory: Directory | None = None
         self._new_links: set[str] = set()  # The workers that connected during the open batch.
         self._evaluated_splits: dict[str, int] = {}  # The round ID last judged, by job.
-        self._expiry = ExpiryQueue(state)
+        self.expiry = ExpiryQueue(state)
         self._review_timer = ScanTimer(state, REVIEW_SECONDS_PER_JOB, MAX_SCAN_SECONDS)
         self._completion = RoundCompletion(state)
         self._retirement = BoxRetirement(state)
@@ -233,7 +233,7 @@ class Controller:
     def start_epoch(self, epoch: int, leader: str) -> None:
         self.apply(StartEpoch(epoch, leader))
         self._dispatcher.start_term()
-        self._expiry.start_term()
+        self.expiry.start_term()
 
     def apply(self, command: Command) -> None:
         """Raise LomaraError, and log nothing, if the command is refused.
@@ -322,7 +322,7 @@ class Controller:
         responsive_workers = self.sessions.get_responsive_workers()
         for worker_name in self.sessions.find_expired(responsive_workers):
             self.apply(EndSession(worker_name))
-        if lease_ids := self._expiry.take_expired():
+        if lease_ids := self.expiry.take_expired():
             self.apply(ExpireLeases(lease_ids))
         if box_names := self._retirement.find_retired_boxes():
             self.apply(RemoveBoxes(box_names))
@@ -441,7 +441,7 @@ class Controller:
                 continue
             lease = next(reversed(state.boxes[decision.box].leases.values()))
             self._granted.append(lease)
-            self._expiry.add(lease)
+            self.expiry.add(lease)
             if should_stop():
                 break
         self.has_more_decisions = scheduler.has_pending_work

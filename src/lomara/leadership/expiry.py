@@ -11,6 +11,10 @@ from lomara.protocol.gateways import MAX_HOLD_SECONDS
 RELEASE_GRACE_SECONDS = 3.0
 # Real seconds for a complete upload to be committed, and for a revocation to be confirmed.
 DECISION_GRACE_SECONDS = 120.0
+# Real seconds. A result can wait at its worker until this long after the leader's last pause of
+# deferred reports, and for at most MAX_DEFERRAL_SECONDS past its lease's deadline.
+PAUSE_GRACE_SECONDS = 10.0
+MAX_DEFERRAL_SECONDS = 1800.0
 # A new leader adds the leases of this many boxes in each plan, so that its first grant waits for
 # no pass over the fleet.
 INDEXED_BOXES_PER_PLAN = 2000
@@ -24,6 +28,16 @@ class ExpiryQueue:
         self._buckets: dict[int, list[Lease]] = {}
         self._bucket_times: list[int] = []
         self._unindexed_boxes: dict[str, Box] = {}  # Their leases are in no bucket yet.
+        self._deferral_end_time = -math.inf
+
+    def record_pause(self, real_seconds: float) -> None:
+        self._deferral_end_time = self._state.get_time_after(real_seconds + PAUSE_GRACE_SECONDS)
+
+    def _may_be_deferred(self, lease: Lease) -> bool:
+        state = self._state
+        max_time = lease.deadline + state.clock.to_cluster_seconds(MAX_DEFERRAL_SECONDS)
+        end_time = min(self._deferral_end_time, max_time)
+        return state.time < end_time and lease.running and not lease.train
 
     def start_term(self) -> None:
         self._unindexed_boxes = self._state.boxes.copy()
@@ -60,6 +74,8 @@ class ExpiryQueue:
                     continue
                 if lease.extension_seconds and state.time < self._get_expiry_time(lease):
                     self.add(lease)
+                elif self._may_be_deferred(lease):
+                    self._push(lease, self._deferral_end_time)
                 else:
                     may_be_held = state.boxes[lease.box].site in state.gateway_sites
                     end_time = lease.deadline + grace_seconds + may_be_held * MAX_HOLD_SECONDS

@@ -383,6 +383,8 @@ class Term:
         pause_seconds = self._deferral_pacer.record_append(
             start_time, get_time(), deferred_bytes, len(batch)
         )
+        if pause_seconds:
+            controller.expiry.record_pause(pause_seconds)
         interval = FRAME_INTERVAL_TOLERANCE * frame_interval
         for link, committed_sequence, link_orders in deliveries:
             link.send_orders(
