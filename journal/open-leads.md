@@ -38,6 +38,16 @@ The testers, all models, had no time for these. None was repeated with a control
 - A follower repeats an action after 3 s, while the abandoned one stays queued at the leader.
 - `task compare` fetches each task's changes with their configs.
 - Adding a scalar and then setting `max_versions = 0` may give a mean of only some results.
+- A reconnecting box's hello waits behind its deferred evaluation.
+- `PutBlob` names no cell, so a worker with outdated ports can store a copy in another cell's directory.
+- `NewBlobFilter` trusts a node without a session after a snapshot is loaded, and copies that were stored after a drain began.
+- A cell's leader of 0.5.0 makes `rotate finish` list its boxes as offline, and keeps 11.17.
+- The fix of 16.26 does not repair a flipped bit in an etcd key.
+- With `min_sum_size`, a crash together with changed weights can stall a task. The feasibility report ignores a site's `native` uploads.
+- An upgraded agent whose trainer's interpreter has 0.5.0 fails each `int8` lease of a model with statistics, and says only `invalid_tensors`.
+- `quantized` updates of hundreds of tiny tensors of different scales grew from 433 to 10,739 bytes.
+- An NVFlare box with `NUM_STEPS_CURRENT_ROUND=0` has weight 1, as in NVFlare, and counts toward `min_updates`.
+- A bfloat16 value on a histogram's edge can fall into the lower bin.
 - Workload files have no `target_updates`, so `bench workload` and `bench faults` never reach a round with one commit.
 - A submission does not name the sites of other cells that will withhold a metric.
 - The timeout of a request for a subtotal follows the sums' stored size, which for packed sums omits their decoding. The reducer then adds them itself.

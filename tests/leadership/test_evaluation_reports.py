@@ -80,3 +80,22 @@ def test_only_an_evaluation_outlasts_its_deadline_while_the_leader_pauses_report
     expected = min(pause_count * step_seconds + PAUSE_GRACE_SECONDS, MAX_DEFERRAL_SECONDS)
     assert delays[lease_ids[0]] == pytest.approx(expected if pause_count else step_seconds, abs=5)
     assert delays[lease_ids[1]] == step_seconds
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="16.38")
+def test_new_leader_keeps_an_evaluation_that_its_predecessor_deferred():
+    scenario = Scenario()
+    scenario.submit(evaluation_box_count=3)
+    scenario.advance(1)
+    state, lease_id = scenario.state, grant_evaluation(scenario, "a")
+    find_lease(state, lease_id).deadline = state.time - 60
+    ExpiryQueue(state).record_pause(5.0)
+
+    successor = ExpiryQueue(state)
+    successor.start_term()
+    expired_ids = []
+    for _ in range(5):
+        state.time += 1
+        expired_ids += successor.take_expired()
+
+    assert not expired_ids
