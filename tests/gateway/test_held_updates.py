@@ -9,6 +9,7 @@ from support.gateway_leases import start_leases, wait_in_thread
 from support.gateways import submit_task
 
 from lomara.protocol.box import Evaluation, Receipt, Rejection, Release, Resolve
+from lomara.protocol.tensors import encode_update, view_tensors
 
 pytestmark = pytest.mark.slow
 
@@ -70,6 +71,26 @@ async def test_restarted_gateway_sends_what_it_held_without_the_member_that_went
     assert await second.receive(Receipt | Rejection) == Receipt(second.grant.lease)
     assert gateway.list_sent_sums() == [{"restart-1", "restart-2"}]
     assert await cancel_and_pull(client, "restart") == pytest.approx(3)
+
+
+async def test_restart_with_a_small_min_sum_size_rejects_held_rounded_updates(
+    client, start_gateway, create_box
+):
+    gateway = start_gateway("rounded")
+    submit_task(client, "rounded", encoding="int8")
+    *boxes, _ = await start_leases(create_box, "rounded", 3)
+    for box in boxes:
+        await box.upload_body(encode_update(box.model, view_tensors(box.model), "int8").data)
+    await wait_in_thread(lambda: gateway.count_held_updates() == 2)
+    gateway.kill()
+
+    await asyncio.to_thread(gateway.start, min_sum_size=2, hold_seconds=1)
+
+    await wait_in_thread(
+        lambda: gateway.list_sent_sums() or client.get_task("rounded").error_counts.get("conflict")
+    )
+    await wait_in_thread(lambda: gateway.count_held_updates() == 0)
+    assert gateway.list_sent_sums() == []
 
 
 async def test_old_disk_counts_nothing_twice_and_an_empty_one_gives_a_rejection(

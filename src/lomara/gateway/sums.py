@@ -212,16 +212,25 @@ class GatewaySumWriter(SumWriter):
         except OSError as error:
             logger.warning("cannot save an update, which a restart would lose: %s", error)
         await self._has_deadlines.wait()
+        try:
+            if needs_native_update(ticket.encoding, self._min_sum_size):
+                self.check_ticket(ticket)  # A restored update was first checked without deadlines.
+        except LomaraError:
+            await self._delete_held_update(lease_id, is_acknowledged=False)
+            raise
         self._partners.record_update(ticket, self._context.link.get_cluster_time())
         confirms_sum &= self._min_sum_size > 1
         with self._index_by_box(lease_id), self._confirmations.track_update(lease_id, confirms_sum):
             answer = await super().commit_update(ticket, layout, slot, digest, update)
+        await self._delete_held_update(lease_id, is_acknowledged=isinstance(answer, Receipt))
+        return answer
+
+    async def _delete_held_update(self, lease_id: str, *, is_acknowledged: bool) -> None:
         self._held_lease_ids.discard(lease_id)
         with contextlib.suppress(OSError):
             await self._threads.run(self._held.delete_update, lease_id)
         with contextlib.suppress(OSError):
-            await self._release_group(lease_id, is_acknowledged=isinstance(answer, Receipt))
-        return answer
+            await self._release_group(lease_id, is_acknowledged=is_acknowledged)
 
     @contextlib.contextmanager
     def _index_by_box(self, lease_id: str) -> Iterator[None]:
