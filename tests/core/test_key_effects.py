@@ -226,3 +226,18 @@ def test_comparison_counts_only_the_results_in_a_mean(has_rows):
 
     assert scenario.task.versions[0].results.keys() == {"a0", "b0"}
     assert any("different sites" in warning for warning in compare_all_tasks(scenario).warnings)
+
+
+@pytest.mark.parametrize("earlier_count", [0, 1, 2])
+def test_comparison_warns_of_a_mean_that_two_configs_made(earlier_count):
+    scenario = Scenario()
+    scenario.submit(max_versions=0, evaluation_box_count=2, best_metric="loss")
+    for box in "ab"[:earlier_count]:
+        run_evaluation_lease(scenario, box, 1.0)
+    update_task(scenario, config={"threshold": 0.7})
+    for box in "ab"[earlier_count:]:
+        run_evaluation_lease(scenario, box, 2.0)
+
+    warnings = compare_all_tasks(scenario).warnings
+
+    assert ["before and after a change" in x for x in warnings] == [True] * (earlier_count == 1)

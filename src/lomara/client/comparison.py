@@ -71,6 +71,11 @@ def compare_tasks(
                 f"{', '.join(unknown_keys)} of {result.name} changed after version {info.number}, "
                 "so the listed settings may be later ones"
             )
+        if result.has_mixed_settings:
+            own_warnings.append(
+                f"{result.name} was evaluated before and after a change, so its value is a mean "
+                "over the listed settings and later ones"
+            )
         own_metric, settings = f"{own_source}/{name}", list_settings(spec)
         row = ComparedTask(result.name, result.status, info.number, own_metric, value, settings)
         return row, own_warnings

@@ -101,6 +101,14 @@ def _count_mean_boxes(version: Version) -> dict[str, int]:
     return Counter(x.site for x in islice(results, version.evaluation_count) if x.site)
 
 
+def _has_mixed_settings(task: Task) -> bool:
+    """Only a task that only evaluates continues a mean after a change."""
+    if task.spec.max_versions != 0:
+        return False
+    results = task.versions[-1].results.values()
+    return len({result.revision for result in results if not is_empty_result(result)}) > 1
+
+
 def _describe_result(state: ClusterState, task: Task) -> api.TaskResult:
     best = find_best_version(task)
     return api.TaskResult(
@@ -116,6 +124,7 @@ def _describe_result(state: ClusterState, task: Task) -> api.TaskResult:
             version.number: _count_mean_boxes(version)
             for version in filter(None, (task.versions[-1], best))
         },
+        has_mixed_settings=_has_mixed_settings(task),
     )
 
 
