@@ -43,6 +43,8 @@ and "Proof" that the journal shows two cases that no rule can tell apart, or a b
 | 13.15 | Short rounds drop a pooled site's updates | `deterministic/test_short_pooled_rounds.py::test_every_update_finds_partners` | Yes |
 | 16.14 | A small pooled sum shows its `int8` or 16-bit updates | `gateway/test_rounded_sums.py::test_sum_does_not_show_its_members` | Yes |
 | 16.24 | Small columns of a tensor lose their signal | `aggregation/test_tensor_scales.py::test_update_keeps_a_column_of_a_small_scale` | On paper |
+| 16.42 | A coarse pooled sum shrinks tiny tensors | `aggregation/test_tensor_scales.py::test_coarse_sum_keeps_the_mean_of_tiny_tensors` | No |
+| 16.43 | A keyframe zeroes deviations that share a vector with means | `aggregation/test_tensor_scales.py::test_keyframe_keeps_deviations_that_are_concatenated_with_means` | No |
 | 7.89 | Rounds exceed `target_updates` | `scheduling/test_share.py::test_max_leases_keeps_rounds_near_target_updates` | Yes |
 | 7.122 | A hung dataset stops bundles | `agent/test_file_faults.py::test_bundle_trains_while_another_dataset_hangs` | On paper |
 | 7.133 | `target_updates` costs a share | `scheduling/test_early_seals.py::test_surplus_of_a_task_with_target_updates_yields_to_another_share` | Yes |

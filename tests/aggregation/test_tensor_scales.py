@@ -180,3 +180,27 @@ def test_update_keeps_a_column_of_a_small_scale(encoding):
 
     errors = view_tensors(total)["weight"] - delta
     assert np.linalg.norm(errors[:, ::2]) < 0.5 * np.linalg.norm(delta[:, ::2])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the vector has both signs")
+def test_keyframe_keeps_deviations_that_are_concatenated_with_means():
+    generator = np.random.default_rng(8)
+    parts = [generator.standard_normal(20_000), generator.lognormal(0, 1.5, 20_000)]
+
+    assert round_to_keyframe(np.concatenate(parts, dtype=np.float32))[20_000:].all()
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a large draw is scaled down")
+def test_coarse_sum_keeps_the_mean_of_tiny_tensors():
+    generator = np.random.default_rng(9)
+    deltas = {
+        f"{index:03}.{kind}": generator.standard_normal(size, np.float32)
+        for index in range(100)
+        for kind, size in (("bias", 4), ("weight", 3072))
+    }
+    draws = [decode_stream(encode_dense_sum(deltas, 0.06, seed), deltas) for seed in range(64)]
+
+    biases = {name: values for name, values in deltas.items() if name.endswith("bias")}
+    products = [sum(draw[name] @ values for name, values in biases.items()) for draw in draws]
+    assert np.mean(products) > 0.95 * sum(values @ values for values in biases.values())

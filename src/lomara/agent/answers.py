@@ -27,6 +27,15 @@ class _Update:
     removed: asyncio.Event = field(default_factory=asyncio.Event)
 
 
+def _is_predecessor(earlier: Grant, grant: Grant) -> bool:
+    """Whether `earlier` has an older base version of grant's job, or of one split into it.
+
+    Only a rejected update's base version is leased again.
+    """
+    has_members = all(member in earlier.members for member in grant.members)
+    return has_members and earlier.base_versions < grant.base_versions
+
+
 class UnansweredUpdates:
     """request_answer sends a Resolve for a lease ID, as soon as the box is connected."""
 
@@ -93,22 +102,23 @@ class UnansweredUpdates:
         """Wait for the answers that decide the residual and the local tensors of `grant`.
 
         With a residual, a box has one lease of a job at a time, so the cluster has already decided
-        them. Otherwise one may be open, and a Resolve would abandon it.
+        them, as it has those of an ended source. Otherwise one may be open, and a Resolve would
+        abandon it. An active source's update is not awaited, since a gateway may hold it for long.
         """
         has_residual = grant.train and grant.encoding in RESIDUAL_ENCODINGS
         if not (has_residual or grant.local):
             return
+        ended_ids = set(grant.local.ended_source_ids if grant.local else ())
         for lease_id, update in list(self._updates.items()):
             if update.grant is None:
                 continue
-            if any(member not in update.grant.members for member in grant.members):
-                continue  # Neither the same job, nor one that was split into it.
-            if update.grant.base_versions >= grant.base_versions:
-                continue  # Only a rejected update's base version is leased again.
+            is_source_ended = not ended_ids.isdisjoint(update.grant.task_ids)
+            if not (is_source_ended or _is_predecessor(update.grant, grant)):
+                continue
             while not update.removed.is_set():
                 with contextlib.suppress(TimeoutError):
                     async with asyncio.timeout(_RESOLVE_INTERVAL_SECONDS):
-                        if has_residual:
+                        if has_residual or is_source_ended:
                             await self._request_answer(lease_id)
                         await update.removed.wait()
 

@@ -61,11 +61,13 @@ class GatewayWorker(IngestWorker[GatewayContext, GatewaySumWriter]):
         self._disk_slowness = SlownessDetector()
         self._egress_log = EgressLog(directory.get_egress_log_path(f"worker-{index}"))
         budget_mb = policy.spool_budget_mb
+        file_bytes = budget_mb and budget_mb * 1_000_000 // policy.worker_count
+        memory_bytes = context.get_memory_share(UPLOAD_MEMORY_SHARE)
         spool = Spool(
             directory.get_spool_directory(index),
             context.buffers,
-            context.get_memory_share(UPLOAD_MEMORY_SHARE),
-            budget_mb and budget_mb * 1_000_000 // policy.worker_count,
+            min(memory_bytes, file_bytes or memory_bytes),  # HeldUpdates saves those to disk too.
+            file_bytes,
             policy.worker_count,
             context.cluster_clock.to_real_seconds(policy.hold_seconds / 2),
         )

@@ -27,6 +27,7 @@ from lomara.core.tasks.frozen import find_job_frozen
 from lomara.core.tasks.local_tensors import (
     describe_local_tensors,
     has_withdrawn_source,
+    list_ended_sources,
     remove_sources,
 )
 from lomara.core.tasks.records import list_lease_records
@@ -259,7 +260,7 @@ class GrantWriter:
             return None
 
     def _get_terms(self, lease: Lease) -> LeaseTerms:
-        """A key's terms change only with the open round, the limits and the model's copies."""
+        """A key's terms change with the open round, limits, model copies and ended sources."""
         state, key = self._state, _get_terms_key(self._state, lease)
         cached_key, terms = self._terms.get(lease.job, (None, None))
         if (
@@ -270,6 +271,7 @@ class GrantWriter:
             or terms.due_time != _get_due_time(state, lease)
             or terms.model != get_blob(state, lease.model_id)
             or (terms.frozen and terms.frozen != _find_lease_frozen(state, lease))
+            or (terms.local and terms.local.ended_source_ids != list_ended_sources(state, lease))
         ):
             if len(self._terms) > len(state.jobs):
                 self._terms.clear()

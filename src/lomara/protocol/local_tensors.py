@@ -16,3 +16,4 @@ class LocalTensors(Struct, frozen=True):
     # The name and ID of the task of `state_from`, and then of those from which that one continues.
     sources: Annotated[tuple[tuple[Name, str], ...], Meta(max_length=MAX_SOURCE_COUNT)] = ()
     requires_source: bool = False  # The task only evaluates, so initial values would mislead.
+    ended_source_ids: tuple[str, ...] = ()  # Of the sources that accept no further update.

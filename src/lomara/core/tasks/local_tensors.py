@@ -34,8 +34,20 @@ def describe_local_tensors(
 ) -> LocalTensors | None:
     if not spec.local_tensors:
         return None
-    sources = next((task.info.state_sources for task in state.find_tasks(lease.task_keys)), ())
-    return LocalTensors(spec.local_tensors, sources, bool(sources) and spec.max_versions == 0)
+    sources, ended_ids = _get_sources(state, lease), list_ended_sources(state, lease)
+    requires_source = bool(sources) and spec.max_versions == 0
+    return LocalTensors(spec.local_tensors, sources, requires_source, ended_ids)
+
+
+def _get_sources(state: ClusterState, lease: Lease) -> tuple[tuple[str, str], ...]:
+    return next((task.info.state_sources for task in state.find_tasks(lease.task_keys)), ())
+
+
+def list_ended_sources(state: ClusterState, lease: Lease) -> tuple[str, ...]:
+    """Return the IDs of the lease's sources that have ended or are deleted."""
+    sources = _get_sources(state, lease)
+    active_ids = {task.id for task in state.find_tasks(sources) if not task.has_ended}
+    return tuple(task_id for _, task_id in sources if task_id not in active_ids)
 
 
 def has_withdrawn_source(terms: LeaseTerms, capacity: Capacity) -> bool:
@@ -48,4 +60,4 @@ def has_withdrawn_source(terms: LeaseTerms, capacity: Capacity) -> bool:
 def remove_sources(terms: LeaseTerms) -> LeaseTerms:
     """Remove all sources, since the values of a later one derive from those of an earlier one."""
     assert terms.local is not None
-    return replace(terms, local=replace(terms.local, sources=()))
+    return replace(terms, local=replace(terms.local, sources=(), ended_source_ids=()))
