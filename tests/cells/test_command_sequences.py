@@ -207,7 +207,8 @@ class CellSequences:
         state = self.root.state
         for task in list(state.tasks.values()):
             with contextlib.suppress(LomaraError):
-                if any(group.is_rollback for group in plan_recovery(state, task)):
+                is_rollback = any(group.is_rollback for group in plan_recovery(state, task))
+                if is_rollback and state.cluster_version >= 5:
                     self.root.request(commands.RevokeTraining(task.job))
                     self.exchange_counts()
             self.root.request(commands.RecoverTask(task.spec.name))

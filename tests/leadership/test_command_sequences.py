@@ -73,7 +73,8 @@ class CheckedSequence(CommandSequence):
                 if not lease.train:  # It has one task, also in a merged job.
                     spec, scalars = tasks[0].spec, ("loss", "accuracy", *tasks[0].spec.scalars)
                 markers = [f"not_finite.{name}" for name in scalars]
-                markers += ["lomara.base_scalars"] if markers else []
+                if markers and self.state.cluster_version >= 5:
+                    markers.append("lomara.base_scalars")
                 self.expected_terms[lease.id] = {
                     "task_ids": tuple(task.id for task in tasks),
                     "configs": [task.spec.config for task in tasks],
