@@ -21,7 +21,8 @@ TASKS = ("first", "second")
 SITES = ("north", "south")  # Each has one box, and the first a gateway.
 LAST_VERSION = 9
 SIZES = {"trunk": 400_000, "head": 20_000, "bias": 10, "frozen": 100_000}
-MODEL = {x: np.random.default_rng(size).random(size, np.float32) for x, size in SIZES.items()}
+# A keyframe keeps the relative precision of a tensor with one sign, so these have both.
+MODEL = {x: np.random.default_rng(size).random(size, np.float32) - 0.5 for x, size in SIZES.items()}
 # At 16 bits, an update's error is under 2 ** -13 of its largest power of two, which is at most 4.
 UPDATE_TOLERANCE = LAST_VERSION * 4 * 2**-13
 
