@@ -20,6 +20,7 @@ The testers, all models, had no time for these. None was repeated with a control
 - Tracebacks: uvloop's "handler is closed" during upgrades from `d384105`, a `RuntimeError` of a gateway that was stopped during a fetch, and "Fatal error on SSL protocol" under overload.
 - When a stopped agent continued, its revoked lease overlapped the replacement by 0.3 s, one over `max_leases`. Another lease started at a paused site, and was revoked within 1 ms.
 - Submitting a model of 1.1 to 2 GB changed the leader in 2 of 6 runs on a loaded machine, before admission was changed.
+- The browser test with 200 tasks once had an error in its console, on an overloaded machine. Its text was not recorded; a refused read (429) is likely.
 - `list_sites()` once omitted a connected site.
 - At 10 Mbit/s between the coordinators, a lagging etcd member restarted empty.
 - In a rolling upgrade, a task that was still running after the last node's restart kept the wrong `best` of version 4's rules. Probably the raise came later.
@@ -48,6 +49,12 @@ The testers, all models, had no time for these. None was repeated with a control
 - `quantized` updates of hundreds of tiny tensors of different scales grew from 433 to 10,739 bytes.
 - An NVFlare box with `NUM_STEPS_CURRENT_ROUND=0` has weight 1, as in NVFlare, and counts toward `min_updates`.
 - A bfloat16 value on a histogram's edge can fall into the lower bin.
+- With gateways of one site at `min_sum_size` 8 and 2, the second would reject the site's `int8` updates.
+- A config change that reopens a finished task that only evaluates skips `check_active_count`.
+- The MLflow export and the dashboard lack the warning of 16.39. Another cell's result that is in flight during a change can be listed under the new config.
+- A resumed bundle keeps the prefix of a corrupt copy, which probably fails one lease.
+- A trainer that hangs on a keyframe never makes the task drop it.
+- A gateway's memory and files together may reach twice its spool's budget.
 - Workload files have no `target_updates`, so `bench workload` and `bench faults` never reach a round with one commit.
 - A submission does not name the sites of other cells that will withhold a metric.
 - The timeout of a request for a subtotal follows the sums' stored size, which for packed sums omits their decoding. The reducer then adds them itself.

@@ -263,3 +263,16 @@ A round of a model of 80 MB or more:
 | | after | 0.5 / 0.8 / 2 | coordinator 0.2, etcd 0.1, other 0.1 | 20% / 10% | 4 / 61 / 198 | 4 / 66 / 203 | 1 / 0 / 2937 | 7% |
 | coordinator-2 | before | 0.3 / 0.0 / 2 | coordinator 0.1, etcd 0.1, other 0.1 | 11% / 1% | 0 / 15 / 531 | 0 / 15 / 625 | 2 / 0 / 4463 | 1% |
 | | after | 0.7 / 0.4 / 2 | coordinator 0.4, etcd 0.1, other 0.2 | 42% / 11% | 1 / 12 / 531 | 2 / 12 / 625 | 1 / 0 / 4463 | 3% |
+
+## What the fixes of log format 5 cost
+
+`lomara bench ingest --box-count 256 --seconds 10` on 32 idle cores, with `e8f5b8d` and `e878d859` in turn, three times each. Medians and ranges:
+
+| Update | Measure | `e8f5b8d` | `e878d859` |
+| --- | --- | --- | --- |
+| 0.05 MB | Updates a second | 2,455 (2,269-2,603) | 2,465 (2,340-2,494) |
+| | Server CPU, s/GB | 29.1 (27.0-30.8) | 28.4 (28.0-29.8) |
+| 20 MB | Updates a second | 110.7 (110.5-119.6) | 108.9 (108.4-111.6) |
+| | Server CPU, s/GB | 2.39 (2.33-2.45) | 2.55 (2.47-2.56) |
+
+Only the last row's ranges are apart, by 7% between the medians. No run isolates the cause.

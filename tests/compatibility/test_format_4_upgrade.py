@@ -93,7 +93,9 @@ def test_upgrade_from_the_release_rolls_under_load_and_can_return(tmp_path, monk
         family = {"merge_family": "family", "merge_size": 2, "head_tensors": ("head",)}
         config = {f"{box}_step": step for box, step in cell_clusters.BOX_STEPS.items()}
         evaluated = {"evaluation_box_count": 3, "best_metric": "loss"}
-        tasks = {"evaluated": {"config": config | {"optimum": 6.0}, **evaluated}, "plain": {}}
+        # A lost evaluation waits 2 s for its retry, and a backlog of over 10 versions is thinned.
+        config |= {"optimum": 6.0, "sleep_seconds": 1}
+        tasks = {"evaluated": {"config": config, **evaluated}, "plain": {}}
         tasks |= {"left": family, "right": family}
         for name, keys in tasks.items():
             cell_clusters.submit_task(client, name, **keys)
