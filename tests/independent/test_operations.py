@@ -44,7 +44,13 @@ def use_other_decay(record: Record) -> None:
 
 
 def skip_rounding(record: Record) -> None:
-    get_published_lease(record, "momentum").update.encoding = "native"
+    """A site with a small min_sum_size sends native updates, so this needs another site's."""
+    entries = (
+        x for version in record.versions["momentum"][1:] for x in version.manifest["updates"]
+    )
+    leases = (record.leases[entry["lease"]] for entry in entries)
+    updates = (lease.update for lease in leases if not lease.is_faulty)
+    next(update for update in updates if update.encoding != "native").encoding = "native"
 
 
 def cap_sample_counts(record: Record) -> None:
