@@ -1,0 +1,6 @@
+# 14.3: A task loses its share to another
+
+- **Found by** the review of release 0.5.0, by models.
+- **Symptom and cause.** Those of K1, K4, K45, 7.133, 7.274 and 7.390. On slow links with throttled sites, a 200 MB task also got 0.865 in its first window (simulated).
+- **Fix.** Open.
+- **Tests.** Those bugs' strict xfails, in [the index](../open-bugs.md). The case of slow links has none.
