@@ -40,7 +40,6 @@ and "Proof" that the journal shows two cases that no rule can tell apart, or a b
 | 15.7 | A task with too few working boxes looks healthy for a round | `api/test_listed_health.py::test_task_with_too_few_working_boxes_is_stalled_before_its_round_ends` | No |
 | 15.8 | The download of a dropped version shows no message | `api/test_dashboard_open_bugs.py::test_download_of_a_dropped_version_shows_a_message` | No |
 | 16.38 | A new leader expires the evaluations that its predecessor deferred | `leadership/test_evaluation_reports.py::test_new_leader_keeps_an_evaluation_that_its_predecessor_deferred` | No |
-| 8.11 | A rotation can still omit a user whom a restore kept | None | Yes |
 | 13.15 | Short rounds drop a pooled site's updates | `deterministic/test_short_pooled_rounds.py::test_every_update_finds_partners` | Yes |
 | 16.14 | A small pooled sum shows its `int8` or 16-bit updates | `gateway/test_rounded_sums.py::test_sum_does_not_show_its_members` | Yes |
 | 16.24 | Small columns of a tensor lose their signal | `aggregation/test_tensor_scales.py::test_update_keeps_a_column_of_a_small_scale` | On paper |

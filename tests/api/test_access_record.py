@@ -5,6 +5,7 @@ import threading
 
 import msgspec
 import pytest
+from support.enrolment import SIGNING
 
 from lomara.config import load_node_config
 from lomara.coordinator import access_recorder
@@ -75,6 +76,17 @@ async def test_record_is_saved_on_a_majority_before_a_snapshot_is_returned(
 
     assert reply.code == "ok"
     assert count_records(api_cluster, lambda _: True) >= 2
+
+
+async def test_new_user_is_saved_on_a_majority_before_the_reply(
+    disable_periodic_saving, api_cluster
+):
+    """8.11. A restore keeps the user's certificate valid, so a rotation must know the name."""
+    body = {"name": "maya", "role": "member", "scope": "radiology", **SIGNING}
+
+    assert (await api_cluster.call(routes.CREATE_USER, body)).code == "ok"
+
+    assert count_records(api_cluster, lambda rules: "maya" in rules.user_names) >= 2
 
 
 async def test_record_of_a_full_fleet_is_replicated(disable_periodic_saving, api_cluster):

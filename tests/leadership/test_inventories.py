@@ -3,7 +3,7 @@
 import pytest
 from support.leader import MODEL_ID, Leader
 
-from lomara.core.blobs import add_blob
+from lomara.core.blobs import add_blob, discard_blobs
 from lomara.core.commands import SetDraining
 from lomara.leadership.inventories import (
     DISK_FAILURE_SECONDS,
@@ -13,6 +13,7 @@ from lomara.leadership.inventories import (
 from lomara.leadership.repair import COPY_TIMEOUT_SECONDS, MAX_COPY_BYTES
 from lomara.protocol import link
 from lomara.protocol.values import Blob
+from lomara.storage.peers import create_blob
 
 
 class ListingLeader(Leader):
@@ -201,3 +202,16 @@ def test_blob_whose_holders_cannot_list_it_is_unavailable(leader):
 
     redundancy = leader.controller.measure_redundancy()
     assert (redundancy.unavailable_count, redundancy.last_copy_counts) == (1, {"a": 1, "b": 1})
+
+
+def test_inventory_deletes_a_file_that_was_written_after_its_deletion(leader):
+    """16.44. The other new file can still gain a reference."""
+    state = leader.controller.state
+    deleted, unreported = (create_blob(state.time, "0" * 32, 1) for _ in range(2))
+    discard_blobs(leader.controller._context, [deleted])
+    assert leader.collect_orders(link.DeleteBlobs, 1)
+
+    leader.report("c", link.Inventory(state.time, [deleted.id, unreported.id]))
+
+    orders = leader.collect_orders(link.DeleteBlobs, 1)
+    assert {blob_id for order in orders for blob_id in order.blob_ids} == {deleted.id}

@@ -33,6 +33,7 @@ RECORDED_OPERATIONS = frozenset(
         routes.SET_REVOCATION,
         routes.DELETE_SITE_TOKENS,
         routes.ENROL_BOX,
+        routes.CREATE_USER,
         routes.ENROL_USER,
         routes.PAUSE_SITE,
         routes.RESUME_SITE,

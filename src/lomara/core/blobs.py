@@ -13,11 +13,14 @@ BLOB_HORIZON_SECONDS = 300.0
 
 def is_referenceable(state: ClusterState, blob: Blob) -> bool:
     """Whether a new blob has f+1 copies, and neither was nor can be deleted."""
-    creation_time = get_blob_creation_time(blob.id)
-    return (
-        len(set(blob.nodes)) >= state.copy_count
-        and creation_time >= state.blob_horizon
-        and blob.id not in state.deleted_blobs.get(creation_time, ())
+    return len(set(blob.nodes)) >= state.copy_count and not is_expired(state, blob.id)
+
+
+def is_expired(state: ClusterState, blob_id: str) -> bool:
+    """Whether the blob can no longer gain its first reference."""
+    creation_time = get_blob_creation_time(blob_id)
+    return creation_time < state.blob_horizon or blob_id in state.deleted_blobs.get(
+        creation_time, ()
     )
 
 

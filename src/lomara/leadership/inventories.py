@@ -4,6 +4,7 @@ import math
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 
+from lomara.core.blobs import is_expired
 from lomara.core.commands import ReconcileCopies
 from lomara.core.context import Context
 from lomara.core.state import StoredBlob, Task, Worker
@@ -149,7 +150,7 @@ class InventoryMonitor:
             blob_id
             for blob_id in inventory.blob_ids
             if blob_id not in state.blobs
-            and get_blob_creation_time(blob_id) < state.blob_horizon
+            and is_expired(state, blob_id)
             and not any(item.may_own_file(state, blob_id) for item in unlogged_versions)
         ]
         disk.lost_ids = {
