@@ -332,6 +332,30 @@ async def test_a_second_reducer_replaces_no_subtotal(cluster):
     assert not any(map(cluster.get_sum_loads, NODES))
 
 
+async def test_total_does_not_wait_for_an_addition_of_a_compacted_sum(cluster):
+    """Bug 16.46."""
+    inputs = cluster.add_sums(["ma", "mb"])
+    deleted = SumInput(Blob("deleted", "", 1, ["m", "lost"]), 2, 3, 1.0, [])
+    blobs, is_searching, has_failed = cluster.contexts["m"].blobs, asyncio.Event(), asyncio.Event()
+    load_blob = blobs.load
+
+    async def search_lost_workers(blob, *arguments, **options):
+        if blob.id == "deleted":
+            is_searching.set()
+            await has_failed.wait()
+        return await load_blob(blob, *arguments, **options)
+
+    blobs.load = search_lost_workers
+    outdated = replace(inputs, sums=[*inputs.sums, deleted])
+    preaggregation = asyncio.create_task(cluster.reducer.preaggregate_sums(outdated))
+    await is_searching.wait()
+
+    await asyncio.wait_for(cluster.check_total(inputs), 30)
+
+    has_failed.set()
+    await preaggregation
+
+
 async def test_a_lost_sum_fails_the_total(cluster):
     inputs = cluster.add_sums(["ab", "bc"])
     del cluster.blobs["0"]

@@ -178,6 +178,24 @@ async def test_fetch_avoids_a_faulty_holder(nodes, fault: str, monkeypatch) -> N
     assert await find_other_node(nodes, blob).blobs.load(blob, "job") == DATA
 
 
+async def test_fetch_asks_no_worker_whose_session_has_ended_meanwhile(nodes, monkeypatch) -> None:
+    """Bug 16.46."""
+    reader, holder, other = nodes.values()
+    deleted = create_blob(0.0, "0" * 32, 1)
+    deleted.nodes = [holder.config.name]
+
+    async def end_sessions(connection: Connection, request: GetBlob) -> None:
+        reader.directory.workers = reader.directory.workers[:1]
+        raise LomaraError("unavailable", "an injected failure")
+
+    monkeypatch.setattr(holder.service, "handle_request", end_sessions)
+
+    with pytest.raises(LomaraError, match="an injected failure"):
+        await reader.blobs.load(deleted, "job")
+
+    assert (holder.get_count, other.get_count) == (1, 0)
+
+
 async def test_scrub_finds_a_corrupt_copy(nodes) -> None:
     node = nodes["node0"]
     _, damaged = [await node.blobs.store(DATA, 0.0, "job") for _ in range(2)]

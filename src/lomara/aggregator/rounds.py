@@ -5,7 +5,7 @@ import contextlib
 import logging
 import math
 import time
-from collections.abc import AsyncIterator, Collection, Sequence
+from collections.abc import AsyncIterator, Collection, Sequence, Set
 from dataclasses import dataclass
 from functools import partial
 from itertools import pairwise
@@ -49,19 +49,41 @@ logger = logging.getLogger(__name__)
 
 # An aggregation that takes more real seconds is logged.
 SLOW_AGGREGATION_SECONDS = 1.0
+# Real seconds from a link's opening, or from the result, in which a leader may repeat its order.
+RESULT_LIFETIME_SECONDS = 30.0
 
 RoundOrder = AccumulateSums | CompactSums | AggregateRound | ComposeJob
+_Result = SumsCompacted | RoundAggregated | JobComposed
 
 
 @dataclass
 class _RunningOrder:
     order: RoundOrder
     task: asyncio.Task[None]
+    link_number: int  # Of the link on which the order last arrived.
     next_order: AccumulateSums | CompactSums | None = None
+
+
+@dataclass
+class _FinishedOrder:
+    """A new link's leader repeats the order before it reads the result that is sent again."""
+
+    round_id: int
+    order_type: type[RoundOrder]
+    link_number: int
+    result: _Result
+    expiry_time: float  # Monotonic.
 
 
 def _get_round_id(order: RoundOrder) -> int:
     return order.round_id if isinstance(order, ComposeJob) else order.inputs.round_id
+
+
+def _is_final(order: RoundOrder) -> bool:
+    """Whether the order ends its round on this cell, which makes its result unique."""
+    if isinstance(order, CompactSums):
+        return order.is_urgent
+    return not isinstance(order, AccumulateSums)
 
 
 def _estimate_memory(order: AggregateRound) -> int:
@@ -93,14 +115,40 @@ class RoundAggregator:
         self._reducer = RoundReducer(context, subtotals)
         self.preparations = PreparedRounds(context, self._produce_version)
         self._running: dict[str, _RunningOrder] = {}  # By job name.
+        self._finished: dict[str, _FinishedOrder] = {}  # Only final orders, by job name.
+        self._link_number = 0
         self._limiter = ByteLimiter(context.get_memory_share(AGGREGATION_MEMORY_SHARE))
 
     def get_aggregating_round_ids(self) -> tuple[int, ...]:
         orders = [running.order for running in self._running.values()]
-        return tuple(_get_round_id(x) for x in orders if isinstance(x, AggregateRound | ComposeJob))
+        round_ids = [_get_round_id(order) for order in orders if _is_final(order)]
+        return (*round_ids, *(finished.round_id for finished in self._finished.values()))
+
+    def record_link_opening(self, is_new_session: bool) -> None:
+        self._link_number += 1
+        if is_new_session:  # It may follow a restore, after which round IDs can repeat.
+            self._finished.clear()
+        for finished in self._finished.values():
+            finished.expiry_time = time.monotonic() + RESULT_LIFETIME_SECONDS
+
+    def drop_expired_results(self) -> None:
+        if self._context.link.has_quorum:
+            now = time.monotonic()
+            self._finished = {job: x for job, x in self._finished.items() if now < x.expiry_time}
+
+    def cancel_outdated_aggregations(self, deleted_blob_ids: Set[str]) -> None:
+        """A sealed round's sum is deleted only once the round needs no result."""
+        for job_name, running in list(self._running.items()):
+            if isinstance(running.order, AggregateRound) and any(
+                item.blob.id in deleted_blob_ids for item in running.order.inputs.sums
+            ):
+                running.task.cancel()
+                self._start_next_order(job_name)
 
     def start_order(self, order: RoundOrder) -> None:
         job_name = order.job if isinstance(order, ComposeJob) else order.inputs.job
+        if self._handle_repetition(job_name, order):
+            return
         if running := self._running.get(job_name):
             if isinstance(order, AccumulateSums | CompactSums):
                 # A later order covers the waiting one, except that AccumulateSums does not compact.
@@ -109,17 +157,34 @@ class RoundAggregator:
                 ):
                     running.next_order = order
                 return
-            if type(running.order) is type(order) and (
-                _get_round_id(running.order) == _get_round_id(order)
-            ):
-                return
             running.task.cancel()  # The leader would refuse its result.
         task = self._context.tasks.start(self._run_job_order(job_name, order))
-        self._running[job_name] = _RunningOrder(order, task)
+        self._running[job_name] = _RunningOrder(order, task, self._link_number)
+
+    def _handle_repetition(self, job_name: str, order: RoundOrder) -> bool:
+        """Return whether `order` needs no work, because it is running or was answered again."""
+        running, finished = self._running.get(job_name), self._finished.pop(job_name, None)
+        if not _is_final(order):
+            return False
+        key = (type(order), _get_round_id(order))
+        if running and _is_final(running.order):
+            is_same = (type(running.order), _get_round_id(running.order)) == key
+            if is_same:
+                running.link_number = self._link_number
+            return is_same
+        # A repetition on the same link means that the leader has refused the result.
+        if not finished or finished.link_number == self._link_number:
+            return False
+        if (finished.order_type, finished.round_id) != key:
+            return False
+        finished.link_number, self._finished[job_name] = self._link_number, finished
+        self._context.link.send_report(finished.result)
+        return True
 
     async def _run_job_order(self, job_name: str, order: RoundOrder) -> None:
+        result = None
         try:
-            await self._run_order(order)
+            result = await self._run_order(order)
         except Exception as error:  # Whatever the cause, the leader must reassign the order.
             is_expected = isinstance(error, LomaraError)
             logger.warning("%s failed: %s", type(order).__name__, error, exc_info=not is_expected)
@@ -127,30 +192,41 @@ class RoundAggregator:
         running = self._running.get(job_name)
         if running is None or running.task is not asyncio.current_task():
             return  # It was replaced, and an error took the place of its cancellation.
-        del self._running[job_name]
-        if running.next_order:
-            self.start_order(running.next_order)
+        if result and _is_final(order):
+            expiry_time = time.monotonic() + RESULT_LIFETIME_SECONDS
+            self._finished[job_name] = _FinishedOrder(
+                _get_round_id(order), type(order), running.link_number, result, expiry_time
+            )
+        self._start_next_order(job_name)
 
-    async def _run_order(self, order: RoundOrder) -> None:
+    def _start_next_order(self, job_name: str) -> None:
+        if next_order := self._running.pop(job_name).next_order:
+            self.start_order(next_order)
+
+    async def _run_order(self, order: RoundOrder) -> _Result | None:
+        """Report the result, if the order has one, and return it."""
         context = self._context
+        result: _Result
         match order:
             case AccumulateSums(inputs):
                 if self.preparations.is_preparing(inputs.job, inputs.round_id):
-                    return
+                    return None
                 # A new reducer then need not fetch the model after the seal.
                 if context.config.name not in inputs.model.nodes:
                     self.prefetch_model(inputs.model, inputs.job)
                 await self._reducer.preaggregate_sums(inputs)
+                return None
             case CompactSums(inputs):
                 total = await self._reducer.compute_total(inputs)
                 blob = await self._store(total, inputs.job, is_urgent=order.is_urgent)
-                report = SumsCompacted(inputs.round_id, inputs.sums[-1].end_index, blob)
-                context.link.send_report(report)
+                result = SumsCompacted(inputs.round_id, inputs.sums[-1].end_index, blob)
             case AggregateRound():
-                result = await self.preparations.take_result(order)
-                context.link.send_report(result or await self._produce_version(order))
+                prepared = await self.preparations.take_result(order)
+                result = prepared or await self._produce_version(order)
             case ComposeJob():
-                context.link.send_report(await self._compose_job(order))
+                result = await self._compose_job(order)
+        context.link.send_report(result)
+        return result
 
     async def _compose_job(self, order: ComposeJob) -> JobComposed:
         threads = self._context.compute_threads

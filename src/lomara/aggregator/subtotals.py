@@ -59,6 +59,8 @@ class Subtotal(NamedTuple):
 class _Round:
     lock: asyncio.Lock = field(default_factory=asyncio.Lock)
     subtotal: Subtotal | None = None
+    additions: SingleFlight[Subtotal] = field(default_factory=SingleFlight)
+    requested_scales: dict[str, float] = field(default_factory=dict)  # Of the last addition.
     last_use_time: float = 0.0
     is_preaggregation: bool = True  # Otherwise a reducer is about to collect the subtotal.
 
@@ -68,7 +70,6 @@ class SubtotalStore:
         self.worker_name = worker_name
         self._context = context
         self._rounds: dict[int, _Round] = {}  # By round ID.
-        self._additions: SingleFlight[Subtotal] = SingleFlight()
         self._source_slots = asyncio.Semaphore(MAX_CONCURRENT_SOURCE_COUNT)
 
     async def handle_request(self, connection: Connection, request: AddSums | GetRange) -> None:
@@ -97,10 +98,16 @@ class SubtotalStore:
             state.subtotal or self._context.buffers.has_space(inputs.model.size)
         ):
             raise LomaraError("overloaded", f"no memory for a subtotal of job {inputs.job}")
+        scales = {item.blob.id: item.scale for item in inputs.sums}
+        if not state.requested_scales.items() <= scales.items():
+            # An earlier addition cannot shorten this one, and may be searching for a deleted sum.
+            previous, state.subtotal = state.subtotal, None
+            state = self._rounds[inputs.round_id] = _Round(subtotal=previous)
+        state.requested_scales = scales
         state.last_use_time, state.is_preaggregation = time.monotonic(), is_preaggregation
         key = compute_subtotal_key(inputs.sums)
-        return await self._additions.run(
-            f"{inputs.round_id} {key}", lambda: self._replace_subtotal(state, inputs, key)
+        return await state.additions.run(
+            key, lambda: self._replace_subtotal(state, inputs, key, scales)
         )
 
     async def add_ranges(self, request: GetRange, layout: Layout) -> memoryview:
@@ -181,9 +188,10 @@ class SubtotalStore:
             )
         return subtotal
 
-    async def _replace_subtotal(self, state: _Round, inputs: RoundInputs, key: str) -> Subtotal:
+    async def _replace_subtotal(
+        self, state: _Round, inputs: RoundInputs, key: str, scales: dict[str, float]
+    ) -> Subtotal:
         context = self._context
-        scales = {item.blob.id: item.scale for item in inputs.sums}
         max_size = max(item.blob.size for item in inputs.sums)
         batch_size = context.get_memory_share(SUM_MEMORY_SHARE) // max_size
         batch_size = max(2, min(batch_size, MAX_CONCURRENT_SUM_COUNT))

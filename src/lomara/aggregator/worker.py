@@ -111,6 +111,7 @@ class Worker(IngestWorker[WorkerContext, HoldingSumWriter]):
     async def maintain(self) -> None:
         self._subtotals.drop_idle_rounds()
         self._rounds.preparations.drop_expired_preparations()
+        self._rounds.drop_expired_results()
 
     async def finish_work(self) -> None:
         """Uploads with a checkpoint are not waited for, because the next process resumes them."""
@@ -142,6 +143,10 @@ class Worker(IngestWorker[WorkerContext, HoldingSumWriter]):
             connection.send_header(Stored())
         else:
             await self._subtotals.handle_request(connection, request)
+
+    def on_link_opened(self, is_new_session: bool) -> None:
+        super().on_link_opened(is_new_session)
+        self._rounds.record_link_opening(is_new_session)
 
     def get_aggregating_round_ids(self) -> tuple[int, ...]:
         return self._rounds.get_aggregating_round_ids()
@@ -207,6 +212,7 @@ class Worker(IngestWorker[WorkerContext, HoldingSumWriter]):
         """A node's workers divide its files. The next inventory finds those of a dead worker."""
         context = self._context
         self._subtotals.drop_subtotals(blob_ids)
+        self._rounds.cancel_outdated_aggregations(set(blob_ids))
         worker_count, own_ids = context.config.spec.worker_count, []
         for blob_id in blob_ids:
             context.blobs.memory_cache.remove(blob_id)

@@ -705,7 +705,7 @@ class LinkHello(Record):
     info: WorkerInfo
     session: str | None  # None starts a new session.
     last_time: float  # The time of the last OrderFrame that the worker processed.
-    # Of its AggregateRound and ComposeJob orders in progress.
+    # Of the orders that end a round: those in progress, and those that it has just answered.
     aggregating_round_ids: tuple[int, ...] = ()
 
 

@@ -99,7 +99,7 @@ class NodeBlobs:
         if config.total_worker_count > 1:
             self._shared_cache = SharedCache(config.cache_directory, buffers, self._threads)
         self.memory_cache = MemoryCache(cache_bytes, buffers)
-        self.peers = BlobPeers(config)
+        self.peers = BlobPeers(config, self._is_live)
         self._reads: SingleFlight[memoryview] = SingleFlight()
         self._loads: SingleFlight[memoryview] = SingleFlight()
         self._held_loads: SingleFlight[memoryview] = SingleFlight()
@@ -115,6 +115,9 @@ class NodeBlobs:
 
     def _get_blob_directory(self, cell: int) -> Path:
         return get_cell_directory(self._config.data_directory, cell) / BLOB_DIRECTORY_NAME
+
+    def _is_live(self, worker: WorkerInfo) -> bool:
+        return any(other.name == worker.name for other in self._get_directory().workers)
 
     async def close(self) -> None:
         await self._tasks.close()

@@ -116,8 +116,12 @@ def check_digest(blob: Blob, received_digest: str) -> None:
 class BlobPeers:
     """One process's access to the blob stores of all nodes."""
 
-    def __init__(self, config: NodeConfig) -> None:
+    def __init__(
+        self, config: NodeConfig, is_live: Callable[[WorkerInfo], bool] = lambda worker: True
+    ) -> None:
+        """is_live is asked before each attempt, as a lost worker would take a whole timeout."""
         self._config = config
+        self._is_live = is_live
         insecure = config.cluster.insecure
         self.client = NodeTransferClient(
             None if insecure else config.credentials.create_client_context()
@@ -284,7 +288,7 @@ class BlobPeers:
         candidates = self.order_workers(key, workers, get_cost=lambda node: random.random())
         timeouts = ResponseTimeouts(blob, self.client.timeout_seconds)
         for index, worker in enumerate(candidates, 1):
-            if worker.node in nodes_without_copy:
+            if worker.node in nodes_without_copy or not self._is_live(worker):
                 continue
             other_nodes = {x.node for x in candidates[index:]} - {worker.node, *nodes_without_copy}
             response_seconds = timeouts.start_attempt(worker, bool(other_nodes))
@@ -328,6 +332,8 @@ class BlobPeers:
         if write_local is not None and worker.node == self._config.name:
             await write_local(blob, data)
             return
+        if not self._is_live(worker):
+            raise ConnectionError("the worker's session has ended")
         start_time = time.monotonic()
         await self.client.put_blob(self.get_address(worker), blob, data, stripe_count)
         seconds_per_byte = (time.monotonic() - start_time) / (blob.size + _COPY_OVERHEAD_BYTES)
