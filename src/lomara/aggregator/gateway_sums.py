@@ -9,12 +9,12 @@ from statistics import fmean
 from weakref import WeakValueDictionary
 
 from lomara.aggregation import Term, accumulate_terms, get_sum_layout
-from lomara.aggregation.forwarding import is_forwarded, split_forwarded_updates
+from lomara.aggregation.forwarding import FORWARDED_MAGIC, is_forwarded, split_forwarded_updates
 from lomara.aggregation.packed_sums import is_packing_cheaper, pack_sum
 from lomara.aggregation.quantized import InvalidStreamsError, check_streams
 from lomara.aggregation.sum_validation import decode_sum, validate_sum
 from lomara.aggregator.access import Peer
-from lomara.aggregator.context import SUM_MEMORY_SHARE, WorkerContext
+from lomara.aggregator.context import COMPUTE_THREAD_COUNT, SUM_MEMORY_SHARE, WorkerContext
 from lomara.aggregator.sums import ReplicatedSumStore, create_term
 from lomara.aggregator.tickets import Ticket
 from lomara.aggregator.uploads import (
@@ -24,9 +24,9 @@ from lomara.aggregator.uploads import (
     validate_upload,
 )
 from lomara.protocol.errors import LomaraError
-from lomara.protocol.link import SumStored, Update
+from lomara.protocol.link import Update
 from lomara.protocol.quantization import compute_noise_factor
-from lomara.protocol.tensors import Layout, compute_digest
+from lomara.protocol.tensors import Buffer, Layout, compute_digest
 from lomara.runtime.concurrency import ByteLimiter
 from lomara.storage.spool import Slot, Spool
 from lomara.transport.connection import Connection
@@ -57,6 +57,13 @@ def _check_declared_norms(tickets: list[Ticket], updates: list[Update]) -> None:
             f"the members' mean norm {norm:.6g} exceeds the {limit:.6g} that their tickets allow "
             "by max_update_norm or max_norm_ratio",
         )
+
+
+def _measure_stored_size(layout: Layout, size: int, prefix: Buffer) -> int:
+    """Return the bytes that _load_sum allocates for a gateway's sum that starts with `prefix`."""
+    if is_forwarded(prefix) and is_packing_cheaper(layout, size):
+        return len(layout.header) + size
+    return get_sum_layout(layout).size
 
 
 def _load_sum(
@@ -153,6 +160,8 @@ class GatewaySumReceiver:
         self._store = ReplicatedSumStore(context)
         self._admission = SumAdmission()
         self._limiter = ByteLimiter(context.get_memory_share(SUM_MEMORY_SHARE))
+        # One compute thread remains for the rounds, which would otherwise queue behind the checks.
+        self._check_slots = asyncio.Semaphore(COMPUTE_THREAD_COUNT - 1)
 
     async def handle_request(self, connection: Connection, peer: Peer, request: PutSum) -> None:
         context = self._context
@@ -173,26 +182,34 @@ class GatewaySumReceiver:
             slot = self._spool.allocate(size)
             if slot is None:
                 raise LomaraError("overloaded", f"the spool has no space for {size} bytes")
-            stack.callback(slot.release)
+            slot_stack = stack.enter_context(contextlib.ExitStack())
+            slot_stack.callback(slot.release)
             connection.send_header(Continue(0))
-            await self._receive_sum(connection, slot)
+            prefix = await self._receive_sum(connection, slot)
+            stored_size = _measure_stored_size(layout, size, prefix)
             with send_pending_frames(connection):
-                report = await self._store_sum(slot, layout, request.digest, tickets, updates)
+                async with self._limiter.reserve(stored_size, context.load.measure_commit_wait):
+                    total = await self._check_sum(slot, layout, request.digest, tickets, updates)
+                    slot_stack.close()
+                    report = await self._store.store_sum(total, tickets, updates)
         report.signature = context.signer.sign_sum(report)
         connection.send_header(SumAccepted(report))
 
-    async def _receive_sum(self, connection: Connection, slot: Slot) -> None:
-        """Report progress, which a proxy's buffers hide from the gateway."""
+    async def _receive_sum(self, connection: Connection, slot: Slot) -> bytearray:
+        """Return its first bytes. Report progress, which a proxy's buffers hide from a gateway."""
         frame_time, connection.max_unread_bytes = time.monotonic(), PROGRESS_BYTES
+        prefix = bytearray()
 
         def consume_part(part: memoryview) -> None:
             nonlocal frame_time
+            prefix.extend(part[: len(FORWARDED_MAGIC) - len(prefix)])
             self._context.load.record_bytes(len(part), is_upload=True)
             if (now := time.monotonic()) >= frame_time + PENDING_INTERVAL_SECONDS:
                 frame_time = now
                 connection.send_header(Pending())
 
         await slot.receive(connection, consume_part)
+        return prefix
 
     def _check_members(self, peer: Peer, tickets: list[Ticket], request: PutSum) -> list[Update]:
         """Apply the checks of an upload's header to each member."""
@@ -212,17 +229,16 @@ class GatewaySumReceiver:
         _check_declared_norms(tickets, updates)
         return updates
 
-    async def _store_sum(
+    async def _check_sum(
         self, slot: Slot, layout: Layout, digest: str, tickets: list[Ticket], updates: list[Update]
-    ) -> SumStored:
+    ) -> memoryview:
+        """Return the sum to store, which shares no memory with `slot`."""
         context = self._context
-        size, allocate = get_sum_layout(layout).size, context.buffers.allocate
-        async with self._limiter.reserve(size, context.load.measure_commit_wait):
-            try:
-                data = await slot.load_data()
-                total = await context.compute_threads.run(
-                    _load_sum, data, layout, digest, tickets, updates, allocate
+        try:
+            data = await slot.load_data()
+            async with self._check_slots:
+                return await context.compute_threads.run(
+                    _load_sum, data, layout, digest, tickets, updates, context.buffers.allocate
                 )
-            except OSError as error:
-                raise LomaraError("unavailable", f"cannot read the spool: {error}") from error
-            return await self._store.store_sum(total, tickets, updates)
+        except OSError as error:
+            raise LomaraError("unavailable", f"cannot read the spool: {error}") from error

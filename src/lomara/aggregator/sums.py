@@ -292,13 +292,11 @@ class SumWriter:
         self._start_batches(key)
 
     async def _commit_batch(self, batch: Batch[SumKey]) -> None:
-        context, first = self._context, self._members[batch.updates[0].lease]
+        context = self._context
         while not context.link.has_quorum:
             await asyncio.sleep(RETRY_SECONDS)
         try:
-            async with self._reserve_memory(get_sum_layout(first.layout).size, first.ticket):
-                self._committer.extend_batch(batch)
-                report = await self._store_sum(batch)
+            report = await self._store_extended_batch(batch)
         except SumDeferredError:
             self._committer.record_failure(batch, time.monotonic() + _DEFERRAL_SECONDS)
         except InvalidStreamsError as error:
@@ -324,6 +322,19 @@ class SumWriter:
             self._committer.record_stored(batch, report)
             self._report_sum(report)
         self._start_batches(batch.key)
+
+    async def _store_extended_batch(self, batch: Batch[SumKey]) -> SumStored:
+        """The batch grows while it waits for memory, and waits again if it then needs more."""
+        ticket = self._members[batch.updates[0].lease].ticket
+        while True:
+            async with self._reserve_memory(size := self._measure_memory(batch), ticket):
+                self._committer.extend_batch(batch)
+                if self._measure_memory(batch) <= size:
+                    return await self._store_sum(batch)
+
+    def _measure_memory(self, batch: Batch[SumKey]) -> int:
+        """Return an upper bound on the size of the result of _compute_sum."""
+        return get_sum_layout(self._members[batch.updates[0].lease].layout).size
 
     def _report_sum(self, report: SumStored) -> None:
         self._context.link.send_report(report)

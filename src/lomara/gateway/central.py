@@ -104,8 +104,11 @@ class CentralClient:
         if hasher.hexdigest() != blob.digest:
             raise LomaraError("unavailable", f"the fetched model has digest {hasher.hexdigest()}")
 
-    async def put_sum(self, job: str, request: PutSum, total: memoryview) -> SumStored:
-        """Return the signed report, once the sum is fsynced on f+1 nodes."""
+    async def put_sum(self, ticket: Ticket, request: PutSum, total: memoryview) -> SumStored:
+        """Return the signed report, once the sum is fsynced on f+1 nodes. `ticket` is a member's.
+
+        The model's size selects the workers: to check a smaller sum, one decodes its updates.
+        """
 
         async def send_sum(connection: Connection, reply: AnyReply) -> SumStored:
             expect_reply(reply, Continue)
@@ -113,7 +116,7 @@ class CentralClient:
             await connection.send_body(total)
             return expect_reply(await receive_reply(connection), SumAccepted).report
 
-        workers = choose_workers(self._get_directory(), job, request.size, self._random)
+        workers = choose_workers(self._get_directory(), ticket.job, ticket.model.size, self._random)
         return await self._send_request(workers, lambda: request, send_sum)
 
     async def probe_workers(self) -> None:

@@ -10,8 +10,9 @@ from collections.abc import Iterable, Iterator, Sequence
 import msgspec
 
 from lomara.agent.site.egress import EgressLog
+from lomara.aggregation.forwarding import get_forwarded_size
 from lomara.aggregator.commit import Batch, SumCommitter
-from lomara.aggregator.sums import SumDeferredError, SumWriter, UnusableUpdatesError
+from lomara.aggregator.sums import SpooledUpdate, SumDeferredError, SumWriter, UnusableUpdatesError
 from lomara.aggregator.tickets import SumKey, Ticket
 from lomara.gateway.confirmations import SumConfirmations
 from lomara.gateway.context import SUM_MEMORY_SHARE, GatewayContext
@@ -111,7 +112,7 @@ class CentralSumStore:
         )
         request = PutSum(len(total), digest, list(map(_describe_member, tickets, updates)))
         try:
-            return await context.central.put_sum(tickets[0].job, request, total)
+            return await context.central.put_sum(tickets[0], request, total)
         except LomaraError as error:
             if error.code in RETRYABLE_CODES:
                 raise
@@ -369,6 +370,19 @@ class GatewaySumWriter(SumWriter):
         present = [update for update in updates if not confirmations.is_absent(update.lease)]
         return separate_repetitions(present, earlier_sums)
 
+    def _is_forwarded(self, members: Sequence[SpooledUpdate]) -> bool:
+        is_quantized = members[0].ticket.quantization is not None
+        return is_quantized and self._min_sum_size == 1 and is_forwarding_smaller(members)
+
+    def _measure_memory(self, batch: Batch[SumKey]) -> int:
+        """A power of two, so that a growing batch waits again at most once for each doubling."""
+        members = [self._members[update.lease] for update in batch.updates]
+        dense_size = super()._measure_memory(batch)
+        if not self._is_forwarded(members):
+            return dense_size
+        size = get_forwarded_size([member.slot.size for member in members])
+        return min(dense_size, 1 << size.bit_length())
+
     def _reserve_memory(
         self, size: int, ticket: Ticket
     ) -> contextlib.AbstractAsyncContextManager[None]:
@@ -409,7 +423,7 @@ class GatewaySumWriter(SumWriter):
         """Return a dense sum, or a smaller form of one whose updates are `quantized`."""
         members = [self._members[update.lease] for update in batch.updates]
         quantization = members[0].ticket.quantization
-        if quantization and self._min_sum_size == 1 and is_forwarding_smaller(members):
+        if self._is_forwarded(members):
             return await forward_updates(self._context, members)
         total = await super()._compute_sum(batch)
         # A private task's bound on each box's influence would not hold for a rounded sum.
