@@ -20,8 +20,7 @@ from lomara.simulation.bench.workload import BenchOptions, run_workload
 from lomara.simulation.workload import Scale, find_workload
 
 TRACING_DIRECTORY = Path(__file__).parent / "time_table" / "tracing"
-REPORT_KEYS = ("is_broken", "worst_useful_share", "updates_per_hour", "publish_lag_seconds")
-COPY_REQUESTS = ("PutBlob", "PutStripedBlob")
+REPORT_KEYS = ("is_broken", "lease_count", "updates_per_second", "publish_lag_seconds")
 
 
 def write_workload(path: Path, arguments: argparse.Namespace) -> None:
@@ -47,22 +46,25 @@ def print_waits(name: str, spans: list[Span]) -> None:
     print(f"{name}: {len(spans)}; 50%, 90%, 99%: {seconds.round(2)} s; {shares}")
 
 
-def print_spans(directory: Path) -> None:
+def print_spans(directory: Path, upload_bytes: float) -> None:
     by_process = {path.stem: list(read_lines(path, Span)) for path in directory.glob("*.spans")}
     spans = [span for items in by_process.values() for span in items if not span.error]
     sums = [span for span in spans if span.type == "PutSum"]
     print_waits("sums at the centre", sums)
-    print_waits("sums at the gateways", [span for span in spans if span.name == "batch"])
-    sum_bytes = sum(span.size for span in sums)
-    copy_bytes = sum(span.size for span in spans if span.type in COPY_REQUESTS)
-    version_bytes = sum(x.size + x.state_size + x.patch_size for x in spans if x.name == "round")
-    print(
-        f"MB received: sums {sum_bytes / 1e6:.0f}, copies of sums and compactions "
-        f"{(copy_bytes - version_bytes) / 1e6:.0f}, of versions {version_bytes / 1e6:.0f}, repairs "
-        f"{sum(span.size for span in spans if span.name == 'repair') / 1e6:.0f}"
+    batches = [span for span in spans if span.name == "batch" and span.leases]
+    print_waits("sums at the gateways", batches)
+    compactions = [span for span in spans if span.type == "CompactSums"]
+    repairs = [span for span in spans if span.name == "repair"]
+    sum_bytes, copy_bytes, compaction_bytes, repair_bytes = (
+        sum(span.size for span in items) for items in (sums, batches, compactions, repairs)
     )
-    print(f"without versions, over the sums: {1 + (copy_bytes - version_bytes) / sum_bytes:.2f}")
-    print("compactions:", sum(span.type == "CompactSums" for span in spans))
+    print(
+        f"MB received: sums {sum_bytes / 1e6:.0f}, their copies {copy_bytes / 1e6:.0f}, "
+        f"{len(compactions)} compactions {compaction_bytes / 1e6:.0f}, "
+        f"repairs {repair_bytes / 1e6:.0f}"
+    )
+    ratio = (sum_bytes + copy_bytes + compaction_bytes) / upload_bytes
+    print(f"without repairs, over the {upload_bytes / 1e6:.0f} MB of the boxes: {ratio:.2f}")
     worker_bytes = [
         sum(span.size for span in items if span.type == "PutSum")
         for process, items in by_process.items()
@@ -78,6 +80,7 @@ def main() -> None:
     parser.add_argument("--fleet-scale", type=float, default=0.05)
     parser.add_argument("--time-scale", type=float, default=3.0)
     parser.add_argument("--seconds", type=float, default=480.0, help="of the workload")
+    parser.add_argument("--hold-seconds", type=float, default=15.0, help="of the gateways")
     parser.add_argument("--kill-at", type=float, help="workload seconds; kills the leader's node")
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory() as name:
@@ -87,10 +90,13 @@ def main() -> None:
         os.environ["PYTHONPATH"] = os.pathsep.join([str(TRACING_DIRECTORY), *sys.path[1:]])
         scale = Scale(fleet_scale=arguments.fleet_scale, time_scale=arguments.time_scale)
         options = BenchOptions(
-            worker_count=1, drain_seconds=0, encoding="quantized", gateway_hold_seconds=150
+            worker_count=1,
+            drain_seconds=0,
+            encoding="quantized",
+            gateway_hold_seconds=arguments.hold_seconds,
         )
         report, _ = run_workload(path, scale, options)
-        print_spans(directory)
+        print_spans(directory, 1e6 * report.box_upload_mb_per_second * report.duration_seconds)
     for key in REPORT_KEYS:
         print(f"{key}: {getattr(report, key)}")
 

@@ -25,7 +25,7 @@ from lomara.coordinator.replication import term
 from lomara.coordinator.replication.driver import Driver
 from lomara.coordinator.replication.leader_probe import CONNECT_TIMEOUT_SECONDS
 from lomara.core.commands import ChangeSlices, ChangeTask, SetWeight, SplitJob, SubmitTask
-from lomara.leadership import aggregation, scheduler_guard
+from lomara.leadership import compaction, scheduler_guard
 from lomara.leadership.repair import estimate_redundancy
 from lomara.protocol.box import Capacity
 from lomara.protocol.errors import LomaraError
@@ -318,7 +318,7 @@ def run_seed(seed: int, has_suspension: bool = False, cluster_class: type = Clus
     cluster = cluster_class(seed, has_suspension)
     # Rounds of six boxes would never reach the production threshold for compaction.
     with (
-        mock.patch.object(aggregation, "MAX_COMPACTION_SUM_COUNT", 2),
+        mock.patch.object(compaction, "MAX_COMPACTION_SUM_COUNT", 2),
         # Real CPU time would make a run depend on the machine.
         mock.patch.object(term, "time", VIRTUAL_TIME_MODULE),
         mock.patch.object(driver_module, "time", VIRTUAL_TIME_MODULE),

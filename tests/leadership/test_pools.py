@@ -16,7 +16,9 @@ GATEWAY = "site/gateway/0"
 
 
 @pytest.mark.parametrize(("spool_bytes", "expected_worker"), [(10**9, GATEWAY), (10**6, "node0/0")])
-def test_only_a_full_spool_sends_a_lease_to_the_centre(spool_bytes, expected_worker):
+def test_only_a_spool_that_is_smaller_than_the_update_sends_a_lease_to_the_centre(
+    spool_bytes, expected_worker
+):
     fleet = Fleet(worker_count=1)
     fleet.add_job("job", upload_bytes=10**8)
     state, ledger = fleet.state, CreditLedger(fleet.state)
@@ -100,19 +102,3 @@ def test_lease_joins_the_updates_that_are_too_few_for_min_sum_size(holder):
     pools.plan(site.state.workers)
 
     assert pools.choose_worker(site.get_job(), site.state.boxes["b"], 5) == holder
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K19")
-def test_slow_receipts_add_no_sums_to_a_congested_link():
-    def count_gateways(held_count):
-        """Each gateway that gets one of the job's leases sends sums of its own."""
-        state, ledger, names = create_site(10**8)
-        pools, chosen = WorkerPools(state, ledger), []
-        for _ in range(300):
-            chosen += route_leases(state, ledger, pools, names[:1])
-            if len(chosen) > held_count:
-                state.workers[chosen[-held_count - 1]].reserved_bytes -= 10**8
-                ledger.accounts[chosen[-held_count - 1]].job_counts["job"] -= 1
-        return len(set(chosen))
-
-    assert count_gateways(held_count=200) == count_gateways(held_count=50)

@@ -199,7 +199,8 @@ def install_aggregator_hooks(output: TextIO) -> None:
         return {"type": type(request).__name__, "size": getattr(request, "size", 0)}
 
     def describe_order(aggregator, order):
-        return {"type": type(order).__name__}
+        size = order.inputs.model.size if hasattr(order, "inputs") else 0
+        return {"type": type(order).__name__, "size": size}
 
     def describe_round(aggregator, order, worker_names=None):
         inputs, state = order.inputs, order.optimizer_state

@@ -6,6 +6,7 @@ from collections.abc import Collection, Set
 from dataclasses import dataclass, field
 
 from lomara.core.state import ClusterState, Job, Worker
+from lomara.leadership.compaction import is_compaction_due
 from lomara.leadership.credits import CreditLedger
 from lomara.leadership.preparation import CompletionTest, RoundPreparer
 from lomara.leadership.round_orders import create_composition, create_inputs
@@ -21,13 +22,8 @@ from lomara.protocol.link import (
     RoundAggregated,
     SumsCompacted,
 )
-from lomara.protocol.placement import assign_sums, rank_workers
+from lomara.protocol.placement import rank_workers
 
-# A round is compacted when one worker has added this many bytes of its sums, which bounds the disk
-# that they take and the work of adding them again elsewhere.
-COMPACTION_BYTES = 2 * 10**9
-MIN_COMPACTION_SUM_COUNT = 8
-MAX_COMPACTION_SUM_COUNT = 64
 # AccumulateSums lists every sum of the round, so beyond these limits it is sent once per interval.
 MIN_IMMEDIATE_MODEL_BYTES = 10**6
 MAX_IMMEDIATE_SUM_COUNT = 64
@@ -280,10 +276,6 @@ class AggregationDispatcher:
     ) -> AccumulateSums | CompactSums | None:
         state, current = self._state, job.open_round
         position = (current.id, current.sums[-1].end_index)
-        threshold = min(
-            MAX_COMPACTION_SUM_COUNT,
-            max(MIN_COMPACTION_SUM_COUNT, COMPACTION_BYTES // job.download_bytes),
-        )
         is_compacting = _is_compacting(job, assignment) and (
             not self._has_timed_out(assignment.compaction_order_time)
         )
@@ -304,9 +296,7 @@ class AggregationDispatcher:
             interval = max(SMALL_SUM_INTERVAL_SECONDS, delay_seconds)
         assignment.next_preaggregation_time = state.get_time_after(interval)
         inputs = create_inputs(state, job, current)
-        if len(inputs.sums) >= threshold:
-            workers = state.list_node_workers()
-            if max(map(len, assign_sums(inputs, assignment.worker, workers).values())) >= threshold:
-                assignment.compacting, assignment.compaction_order_time = position, state.time
-                return CompactSums(inputs)
+        if is_compaction_due(state, job, inputs, assignment.worker, self._workers.values()):
+            assignment.compacting, assignment.compaction_order_time = position, state.time
+            return CompactSums(inputs)
         return AccumulateSums(inputs)

@@ -76,6 +76,7 @@ from lomara.protocol.link import (
     Order,
     OrderFailed,
     ReportFrame,
+    ReserveMembers,
     RoundAggregated,
     RoundPrepared,
     SumHeld,
@@ -97,7 +98,7 @@ MAX_SCAN_SECONDS = 0.2
 # The reports that change the leader's own, unreplicated state.
 _SOFT_REPORT_TYPES = frozenset(
     {OrderFailed, RoundAggregated, JobComposed, SumsCompacted, SumHeld, RoundPrepared}
-    | {Inventory, CopyLost, CopyStored, CopyProgress}
+    | {Inventory, CopyLost, CopyStored, CopyProgress, ReserveMembers}
 )
 _UNLOGGED_REPORT_TYPES = frozenset({Inventory, CopyProgress, SumHeld, RoundPrepared})
 # These have no value from a request, so they can always be stored.
@@ -189,9 +190,11 @@ class Controller:
 
     def get_server_limit(self) -> ServerResource | None:
         """Return the servers' resource that limits the fleet. Only a leader knows it."""
-        return self._allocator.resource or (
-            "aggregations" if self._dispatcher.waiting_count else None
-        )
+        if self._allocator.resource:
+            return self._allocator.resource
+        if self._pools.get_withheld_job_names():
+            return "spool"
+        return "aggregations" if self._dispatcher.waiting_count else None
 
     def get_aggregation_failure(self, task_name: str) -> str:
         """Return why a worker last failed the task's next model. Only a leader knows it."""
@@ -205,6 +208,8 @@ class Controller:
         share, allocator = self._query_share(explain_share, task_name), self._allocator
         if allocator.is_limited(job_name := self.state.tasks[task_name].job):
             share.reason = allocator.describe_limit(job_name)
+        elif job_name in self._pools.get_withheld_job_names():
+            share.reason = "some boxes wait for their gateways' spools; see `lomara gateways`"
         return share
 
     def measure_share(self, task_name: str) -> ShareStatus:
@@ -308,6 +313,8 @@ class Controller:
             elif isinstance(report, SumHeld):
                 with contain_failure("prediction of a round"):
                     self.preparer.record_sum(worker_name, report)
+            elif isinstance(report, ReserveMembers):
+                self.credits.gateway_leases.record_reservation(worker_name, report)
             elif isinstance(report, RoundPrepared):
                 self.preparer.record_result(report)
             elif command := self._repairer.record_report(worker.info.node, report):
@@ -383,9 +390,7 @@ class Controller:
             grant.uplink_mbps,
             is_training=grant.evaluation is None,
         )
-        if worker_name is None:
-            self._allocator.record_refusal(job.name)
-        elif not grant.predecessor_id:  # A queued lease's download is not due yet.
+        if worker_name and not grant.predecessor_id:  # A queued lease's download is not due yet.
             self.credits.accounts[worker_name].record_grant()
         return worker_name
 
@@ -418,7 +423,7 @@ class Controller:
         """Continue the leasing of the last plan(), whose other parts visit every job and worker."""
         self.has_more_decisions = self.has_more_grants = False
         state, scheduler, granted_count = self.state, self.scheduler, len(self._granted)
-        skip_count = displaced_count = 0
+        skip_count = withheld_count = displaced_count = 0
         for decision in islice(self.scheduler_guard.plan(should_stop), MAX_DECISIONS_PER_PLAN):
             if not isinstance(decision, GrantLease):
                 self._apply_decision(decision)
@@ -428,7 +433,16 @@ class Controller:
                 continue
             job = state.jobs[decision.job]
             upload_worker = self._choose_upload_worker(job, decision)
+            if upload_worker is None and self._pools.is_limited_by_site(
+                job, state.boxes[decision.box]
+            ):
+                # One site's spool must not defer the job at the others.
+                withheld_count += 1
+                if withheld_count > MAX_SKIPPED_BOX_COUNT and should_stop():
+                    break
+                continue
             if upload_worker is None:
+                self._allocator.record_refusal(job.name)
                 # The credits that are left may be those of other boxes' workers.
                 skip_count += 1
                 if skip_count > MAX_SKIPPED_BOX_COUNT or not self._pools.has_credit(job):

@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Callable, Collection
+from statistics import fmean
 
 import numpy as np
 from numpy.typing import NDArray
@@ -31,6 +32,10 @@ CORRECTION_EXPONENT = 6
 MAX_CORRECTION = 2.0
 # The others leave room for its mean, so its bursts need this much beyond the workers' time credits.
 BURST_OVERDRAFT = 0.2
+# Above this mean standing queue of the centre's workers, in real seconds, gateways' sums exceed the
+# centre's credits. Their leases are then limited in proportion to the queue, down to this fraction.
+MAX_CENTRAL_QUEUE_SECONDS = 10.0
+MIN_CENTRAL_FRACTION = 0.5
 _MAX_LEVEL = 64.0
 _BISECTION_COUNT = 24
 
@@ -91,6 +96,7 @@ class CreditAllocator:
             self._compute_limits(workers)
         else:
             self._mean_counts.clear()
+        self._limit_forwarded_updates(workers)
         self._ledger.max_pool_pressure = 1 + BURST_OVERDRAFT * bool(self.lease_limits)
         return True
 
@@ -143,6 +149,28 @@ class CreditAllocator:
             for job, limit in zip(jobs, limits, strict=True)
             if limit < math.inf
         }
+
+    def _limit_forwarded_updates(self, workers: Collection[Worker]) -> None:
+        """Gateways forward `quantized` updates, so those cost the centre by their number.
+
+        Fewer leases of another encoding would make its sums no fewer and no smaller.
+        """
+        state, accounts = self._state, self._ledger.accounts
+        queues = [accounts[x.info.name].credits.queue_seconds for x in workers if not x.info.site]
+        if not 0 < len(queues) < len(workers) or fmean(queues) <= MAX_CENTRAL_QUEUE_SECONDS:
+            return
+        jobs = [job for job in state.list_active_jobs() if job.spec.encoding == "quantized"]
+        counts = np.array([self._ledger.get_running_count(job.name) for job in jobs], dtype=float)
+        entitled_counts = self._compute_entitled_counts(jobs, counts)
+        if not entitled_counts.any():
+            return
+        costs = np.array([self._ledger.get_lease_rates(job)[1] for job in jobs])
+        fraction = max(MIN_CENTRAL_FRACTION, MAX_CENTRAL_QUEUE_SECONDS / fmean(queues))
+        capacity = fraction * float(costs @ entitled_counts)
+        _, limits = _divide_capacity(costs, entitled_counts, np.full(len(jobs), math.inf), capacity)
+        for job, limit in zip(jobs, limits.tolist(), strict=True):
+            if limit < self.lease_limits.get(job.name, math.inf):
+                self.lease_limits[job.name], self.resource = max(1, round(limit)), "bytes"
 
     def _update_means(self, jobs: list[Job]) -> list[float]:
         seconds, means = self._state.clock.to_cluster_seconds(self._get_refresh_seconds()), {}

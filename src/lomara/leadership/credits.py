@@ -6,7 +6,8 @@ from dataclasses import dataclass, field
 
 from lomara.core.jobs.quantization import count_upload_bytes
 from lomara.core.observer import StateObserver, StopReason
-from lomara.core.state import ClusterState, Job, Lease
+from lomara.core.state import Box, ClusterState, Job, Lease
+from lomara.leadership.gateway_leases import GatewayLeases
 from lomara.protocol.box import Release
 from lomara.protocol.link import Credits
 from lomara.protocol.patches import estimate_download_bytes
@@ -136,6 +137,7 @@ class CreditLedger(StateObserver):
         # By site: the mean pressure of its workers, and for how many more calls it serves.
         self._pool_pressures: dict[str | None, tuple[float, int]] = {}
         self._refresh_time = state.time
+        self.gateway_leases = GatewayLeases(state)
         for box in state.boxes.values():
             for lease in box.leases.values():
                 if lease.running:
@@ -211,8 +213,21 @@ class CreditLedger(StateObserver):
                 byte_rate += usage.byte_rate * count
             account.lease_rate, account.byte_rate = lease_rate, byte_rate
 
+    def on_box_changed(self, box: Box) -> None:
+        """A box that was offline may have released a lease as uploaded, which a sum needs."""
+        if self._state.gateway_sites.get(box.site, 1) > 1:
+            for lease in box.leases.values():
+                self.gateway_leases.update_lease(lease)
+
+    def on_lease_queued(self, lease: Lease) -> None:
+        self.gateway_leases.update_lease(lease)
+
+    def on_lease_decided(self, lease: Lease) -> None:
+        self.gateway_leases.remove_lease(lease, lease.upload_worker)
+
     def on_lease_started(self, lease: Lease) -> None:
         state = self._state
+        self.gateway_leases.update_lease(lease)
         usage = self._usages.get(lease.job)
         if usage is None:
             if lease.job not in state.jobs:  # It was split: charge by a job that replaced it.
@@ -232,6 +247,8 @@ class CreditLedger(StateObserver):
     def on_lease_stopped(
         self, lease: Lease, reason: StopReason, time: float, release: Release | None
     ) -> None:
+        if reason != "uploaded":  # An uploaded lease is released next.
+            self.gateway_leases.update_lease(lease)
         if self.accounts[lease.upload_worker].leases.pop(lease.id, None) is None:
             return
         self._charge(lease.upload_worker, lease.job, -1)
@@ -243,6 +260,8 @@ class CreditLedger(StateObserver):
             usage.finished_nominal_seconds += self._compute_nominal_seconds(usage.job, lease)
 
     def on_lease_moved(self, lease: Lease, previous_worker: str) -> None:
+        self.gateway_leases.remove_lease(lease, previous_worker)
+        self.gateway_leases.update_lease(lease)
         if self.accounts[previous_worker].leases.pop(lease.id, None) is not None:
             self._charge(previous_worker, lease.job, -1)
             self.accounts[lease.upload_worker].leases[lease.id] = lease

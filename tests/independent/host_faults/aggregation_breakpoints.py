@@ -7,7 +7,7 @@ from pathlib import Path
 
 from lomara.aggregator import ranges
 from lomara.aggregator.subtotals import SubtotalStore
-from lomara.leadership import aggregation
+from lomara.leadership import compaction
 from lomara.storage import peers
 from lomara.storage.blob_service import BlobService
 from lomara.transport.node_client import NodeTransferClient
@@ -39,7 +39,7 @@ def install_breakpoints(directory: Path) -> None:
 
     ranges.BYTES_PER_RANGE //= SIZE_DIVISOR
     peers.STRIPE_BYTES //= SIZE_DIVISOR
-    aggregation.MAX_COMPACTION_SUM_COUNT = COMPACTION_SUM_COUNT
+    compaction.MAX_COMPACTION_SUM_COUNT = COMPACTION_SUM_COUNT
     add_breakpoint("add_sums", SubtotalStore, "_replace_subtotal")
     add_breakpoint("send_range", SubtotalStore, "_get_subtotal")
     add_breakpoint("add_range", SubtotalStore, "add_ranges")
