@@ -106,6 +106,7 @@ A file describes the commit that it names, and [the docs](../docs/architecture.m
 - [Enforcing `min_sum_size` at the site](sum-confirmation.md)
 - [How long a gateway holds an update](gateway-hold.md)
 - [Delivering gateways' sums over a slow network](gateway-delivery.md)
+- [Handling gateways' sums by their bytes](sums-by-bytes.md)
 - [Certificates and client profiles](certificates.md)
 
 ## Interfaces
