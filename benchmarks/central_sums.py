@@ -53,6 +53,11 @@ def print_spans(directory: Path, upload_bytes: float) -> None:
     print_waits("sums at the centre", sums)
     batches = [span for span in spans if span.name == "batch" and span.leases]
     print_waits("sums at the gateways", batches)
+    phase_seconds = Counter()
+    for span in (rounds := [span for span in spans if span.name == "round"]):
+        for name, seconds, _ in span.phases:
+            phase_seconds[name] += seconds / len(rounds)
+    print("a round's mean seconds:", ", ".join(f"{x} {n:.2f}" for x, n in phase_seconds.items()))
     compactions = [span for span in spans if span.type == "CompactSums"]
     repairs = [span for span in spans if span.name == "repair"]
     sum_bytes, copy_bytes, compaction_bytes, repair_bytes = (
