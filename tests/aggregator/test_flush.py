@@ -2,12 +2,13 @@ from types import SimpleNamespace
 
 import pytest
 
-from lomara.aggregator.flush import FlushRule
+from lomara.aggregator.flush import MAX_SMALL_UPDATE_BYTES, FlushRule
 from lomara.protocol.clock import REAL_TIME_CLOCK
 
 
 def create_ticket(lease: str = "box:1", size: int = 0, **fields: object) -> SimpleNamespace:
     defaults = {"deadline": 1000.0, "due_time": 300.0, "train_seconds": 50.0, "train": True}
+    defaults |= {"upload_bytes": MAX_SMALL_UPDATE_BYTES + 1, "lease_seconds": 50.0}
     return SimpleNamespace(
         lease=lease,
         job="job",
@@ -74,3 +75,33 @@ def test_stale_update_waits_for_the_round_that_a_newer_ticket_names() -> None:
     assert rule.get_hold_seconds(stale, 400.0, 0) == 15.0
     assert rule.get_hold_seconds(stale, 590.0, 0) == pytest.approx(8.6)
     assert rule.get_hold_seconds(stale, 590.0, 50) == pytest.approx(6.6)
+
+
+@pytest.mark.parametrize(
+    ("fields", "now", "expected_seconds"),
+    [
+        ({}, 100.0, 50.0),  # The lease's duration.
+        ({"lease_seconds": 500.0}, 100.0, 60.0),  # The maximum.
+        ({}, 269.6, 20.0),  # Two thirds of the time until its round's end.
+        ({"deadline": 130.4}, 100.0, 20.0),
+        ({}, 295.0, 4.6),  # Never less than a large update.
+        ({}, 310.0, 0.4),
+        ({"due_time": 0.0}, 100.0, 0.4),
+        ({"deadline": 99.0}, 100.0, -1.4),
+    ],
+)
+def test_small_update_waits_longer(fields: dict, now: float, expected_seconds: float) -> None:
+    rule = FlushRule(REAL_TIME_CLOCK)
+    ticket = create_ticket(upload_bytes=MAX_SMALL_UPDATE_BYTES, **fields)
+    rule.expect_update(ticket)
+
+    assert rule.get_hold_seconds(ticket, now, 0) == pytest.approx(expected_seconds)
+
+
+def test_small_update_waits_no_longer_after_its_round_or_in_a_drain() -> None:
+    rule, ticket = FlushRule(REAL_TIME_CLOCK), create_ticket(upload_bytes=1000)
+    rule.expect_update(create_ticket("newer:1", due_time=600.0))
+
+    assert rule.get_hold_seconds(ticket, 400.0, 0) == 10.0
+    rule.is_draining = True
+    assert rule.get_hold_seconds(ticket, 100.0, 0) == 10.0

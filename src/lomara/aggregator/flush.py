@@ -8,6 +8,11 @@ from lomara.protocol.link import HOLD_FRACTION
 from lomara.protocol.values import BYTES_PER_MEGABIT, parse_lease_id
 
 NODE_HOLD_SECONDS = 15.0  # Cluster seconds.
+# An update up to this size costs less than its sum's files and copy, and takes little spool.
+MAX_SMALL_UPDATE_BYTES = 10**6
+SMALL_UPDATE_HOLD_SECONDS = 60.0  # Cluster seconds.
+# Of the time until its round's end or its deadline. The rest allows a repetition after a fault.
+_SMALL_UPDATE_HOLD_FRACTION = 2 / 3
 # Real time. A generous estimate of how long a sum takes to add up, and then to store and commit.
 ADD_BYTES_PER_SECOND = 1e9
 _STORE_BYTES_PER_SECOND = 40e6
@@ -24,7 +29,8 @@ class FlushRule:
     It is full when this worker expects no further update for it. Its deadline is the earliest of
     its updates'. An update waits for HOLD_FRACTION of its lease's duration, which adds that
     fraction to the spool in use, and for max_hold_seconds at most. It stops waiting in time for
-    its round. Times are cluster seconds. See journal/update-cost.md.
+    its round. A small update waits longer, until its round ends. Times are cluster seconds. See
+    journal/update-cost.md and journal/worker-cost.md.
     """
 
     def __init__(
@@ -34,6 +40,7 @@ class FlushRule:
     ) -> None:
         self._clock = clock
         self._max_hold_seconds = max_hold_seconds
+        self.is_draining = False  # A drain waits for the answers, so no hold is extended.
         self._expected: dict[str, tuple[SumKey, float]] = {}  # With the deadline, by lease ID.
         self._expected_counts: Counter[SumKey] = Counter()
         self._box_leases: dict[tuple[SumKey, str], str] = {}  # The expected lease of each box.
@@ -92,4 +99,11 @@ class FlushRule:
             hold_seconds = max(hold_seconds, HOLD_FRACTION * lease_seconds)
             hold_seconds = min(hold_seconds, spare_seconds - add_seconds)
         # The lease's deadline can be the instant at which the update becomes stale.
-        return min(hold_seconds, self._max_hold_seconds, ticket.deadline - end_time)
+        hold_seconds = min(hold_seconds, self._max_hold_seconds, ticket.deadline - end_time)
+        if self.is_draining or ticket.upload_bytes > MAX_SMALL_UPDATE_BYTES:
+            return hold_seconds
+        # After its own round, an update without a receipt keeps its box from the next version.
+        spare_seconds = min(ticket.due_time, ticket.deadline) - end_time - add_seconds
+        max_seconds = min(SMALL_UPDATE_HOLD_SECONDS, ticket.lease_seconds)
+        extended_seconds = min(max_seconds, _SMALL_UPDATE_HOLD_FRACTION * spare_seconds)
+        return max(hold_seconds, extended_seconds) if spare_seconds > 0 else hold_seconds

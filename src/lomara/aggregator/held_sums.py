@@ -20,6 +20,10 @@ MAX_HELD_SUM_BYTES = 16 * 10**6
 MIN_HOLD_SECONDS = 0.1
 HOLD_BYTES_PER_SECOND = 40e6
 MIN_SPARE_SECONDS = 1.5  # Before a lease's deadline, for the longest hold and the store after it.
+# A hold of at least _MIN_ALIGNED_HOLD_SECONDS ends at a multiple of this. Sums that are stored
+# together share wake-ups, a warm CPU cache and the leader's append.
+_FLUSH_INTERVAL_SECONDS = 0.5
+_MIN_ALIGNED_HOLD_SECONDS = 4 * _FLUSH_INTERVAL_SECONDS
 
 
 class HoldingSumWriter(SumWriter):
@@ -35,6 +39,20 @@ class HoldingSumWriter(SumWriter):
         # By blob ID: the end of each hold, and the verdicts that have ended one.
         self._hold_ends: dict[str, asyncio.Event] = {}
         self._early_verdicts: dict[str, SumVerdict] = {}
+
+    def set_draining(self, is_draining: bool) -> None:
+        """The start of a drain stores the updates that are waiting."""
+        was_draining, self._rule.is_draining = self._rule.is_draining, is_draining
+        if is_draining and not was_draining:
+            for key in self._committer.list_keys():
+                self._committer.advance_flush_time(key, 0.0)
+                self._start_batches(key)
+
+    def _compute_flush_time(self, real_hold_seconds: float) -> float:
+        flush_time = super()._compute_flush_time(real_hold_seconds)
+        if real_hold_seconds < _MIN_ALIGNED_HOLD_SECONDS:
+            return flush_time
+        return flush_time - flush_time % _FLUSH_INTERVAL_SECONDS
 
     def release_sum(self, blob_id: str) -> None:
         if hold_end := self._hold_ends.get(blob_id):

@@ -238,10 +238,13 @@ class SumWriter:
         hold_seconds = self._rule.get_hold_seconds(
             ticket, context.link.get_cluster_time(), self._committer.count_waiting_updates(key)
         )
-        flush_time = time.monotonic() + context.cluster_clock.to_real_seconds(hold_seconds)
+        flush_time = self._compute_flush_time(context.cluster_clock.to_real_seconds(hold_seconds))
         self._committer.add_update(key, update, flush_time)
         self._start_batches(key)
         return await self._members[ticket.lease].answer
+
+    def _compute_flush_time(self, real_hold_seconds: float) -> float:
+        return time.monotonic() + real_hold_seconds
 
     def apply_verdict(self, verdict: SumVerdict) -> None:
         statistics, key = self._context.statistics, self._committer.get_key(verdict.blob_id)

@@ -205,6 +205,7 @@ class Worker(IngestWorker[WorkerContext, HoldingSumWriter]):
             case link.Directory():
                 context.blobs.peers.client.set_timeout(order.peer_timeout_seconds)
                 super().on_order(order)
+                self._sums.set_draining(context.node in order.draining_nodes)
             case _:
                 super().on_order(order)
 

@@ -8,10 +8,10 @@ import contextlib
 import errno
 import logging
 import os
+import random
 import re
 import shutil
 import struct
-import tempfile
 import time
 from collections.abc import Callable, Iterable
 from pathlib import Path
@@ -21,7 +21,7 @@ from lomara.protocol.tensors import allocate_buffer, compute_digest
 from lomara.protocol.values import Blob
 from lomara.runtime.files import sync_directory
 from lomara.storage.disk_threads import start_disk_step
-from lomara.storage.file_io import transfer_directly, transfer_range
+from lomara.storage.file_io import MIN_DIRECT_BYTES, transfer_directly, transfer_range
 
 logger = logging.getLogger(__name__)
 
@@ -106,10 +106,14 @@ class BlobStore(BlobReader):
         trailer = _TRAILER.pack(
             bytes.fromhex(blob.digest), blob.size, FORMAT_VERSION, ~FORMAT_VERSION, _MAGIC
         )
-        descriptor, temporary_path = tempfile.mkstemp(dir=self.directory, prefix=_TEMPORARY_PREFIX)
+        temporary_path = f"{self.directory}/{_TEMPORARY_PREFIX}{random.getrandbits(64):x}"
+        descriptor = os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600)
         try:
-            transfer_directly(os.pwritev, descriptor, data, 0)
-            transfer_range(os.pwritev, descriptor, memoryview(trailer), blob.size)
+            if blob.size < MIN_DIRECT_BYTES:  # Each call takes the GIL from the event loop again.
+                transfer_range(os.pwritev, descriptor, memoryview(b"".join((data, trailer))), 0)
+            else:
+                transfer_directly(os.pwritev, descriptor, data, 0)
+                transfer_range(os.pwritev, descriptor, memoryview(trailer), blob.size)
             if self._durable:
                 start_disk_step(blob.size)  # Without direct I/O, nothing is on the disk yet.
                 os.fsync(descriptor)

@@ -11,7 +11,7 @@ import numpy as np
 from lomara.storage.disk_threads import start_disk_step
 
 _MAX_STEP_BYTES = 16 * 1024 * 1024  # So that a slow disk shows progress.
-_MIN_DIRECT_BYTES = 128 * 1024
+MIN_DIRECT_BYTES = 128 * 1024
 _O_DIRECT: int = getattr(os, "O_DIRECT", 0)
 
 Transfer = Callable[[int, list[memoryview], int], int]  # os.preadv or os.pwritev.
@@ -27,12 +27,15 @@ def transfer_range(transfer: Transfer, descriptor: int, data: memoryview, offset
         data, offset = data[byte_count:], offset + byte_count
 
 
+def _is_aligned(data: memoryview, offset: int) -> bool:
+    address = np.frombuffer(data, np.uint8).ctypes.data
+    return address % mmap.PAGESIZE == offset % mmap.PAGESIZE == 0
+
+
 def transfer_directly(transfer: Transfer, descriptor: int, data: memoryview, offset: int) -> None:
     """Like transfer_range, but whole pages bypass the page cache if data and offset are aligned."""
     direct_size = 0
-    address = np.frombuffer(data, np.uint8).ctypes.data
-    is_aligned = address % mmap.PAGESIZE == offset % mmap.PAGESIZE == 0
-    if _O_DIRECT and is_aligned and len(data) >= _MIN_DIRECT_BYTES:
+    if _O_DIRECT and len(data) >= MIN_DIRECT_BYTES and _is_aligned(data, offset):
         try:
             fcntl.fcntl(descriptor, fcntl.F_SETFL, _O_DIRECT)
             page_bytes = len(data) - len(data) % mmap.PAGESIZE

@@ -9,7 +9,7 @@ import os
 import struct
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from functools import partial
 from pathlib import Path
 from typing import NamedTuple
@@ -90,15 +90,14 @@ class UploadLog:
         if not uploads and self._saved == {}:
             return 0
         pieces = _list_pieces(uploads, self._saved or {})
-        all_pieces = _list_pieces(uploads, {})
-        max_bytes = min(max_bytes, _MAX_SIZE_FACTOR * _count_bytes(all_pieces))
+        max_bytes = min(max_bytes, _MAX_SIZE_FACTOR * _count_bytes(uploads.values()))
         is_appended = (
             bool(self._saved)
             and self.size + _count_bytes(pieces) <= max_bytes
             and time.monotonic() < self._rewrite_time
         )
         if not is_appended:
-            pieces, self.size = all_pieces, 0
+            pieces, self.size = _list_pieces(uploads, {}), 0
             self._rewrite_time = time.monotonic() + _MAX_AGE_SECONDS
         elif not pieces:
             return 0
@@ -145,7 +144,7 @@ def _list_pieces(
     return pieces
 
 
-def _count_bytes(pieces: list[_Piece]) -> int:
+def _count_bytes(pieces: Iterable[_Piece | PartialUpload]) -> int:
     return sum([len(piece.content) + _PIECE_OVERHEAD_BYTES for piece in pieces])
 
 
