@@ -41,7 +41,10 @@ async def test_copy_overtakes_those_of_a_slow_sender(request_type):
     service = BlobService(blobs, BufferPool(0), 1000)
     senders = ["slow", "slow", "slow", "healthy"]
     connections = [
-        mock.MagicMock(receive_into=wait_forever, receive_header=wait_forever) for _ in senders
+        mock.MagicMock(
+            receive_into=wait_forever, receive_header=wait_forever, has_buffered_input=False
+        )
+        for _ in senders
     ]
     copies = [
         asyncio.create_task(service.handle_request(x, request_type("0-a", "0" * 32, 1000), sender))

@@ -4,8 +4,10 @@ import asyncio
 import ctypes
 import gc
 import sys
+import time
 
 RECLAIM_INTERVAL_SECONDS = 60.0  # Real seconds.
+_RECLAIM_CPU_SECONDS = 0.06  # A pass that takes longer lengthens the interval in proportion.
 # A full collection pauses the process for about 0.1 s with this many blocks more than at its start.
 MAX_COLLECTED_BLOCK_COUNT = 500_000
 # A collection pauses in proportion to the number of live objects, and a process holds many
@@ -37,8 +39,11 @@ async def reclaim_memory_periodically() -> None:
     A large one reaches them by itself, and a full collection would pause it for too long.
     """
     max_block_count = sys.getallocatedblocks() + MAX_COLLECTED_BLOCK_COUNT
+    cpu_seconds = 0.0
     while True:
-        await asyncio.sleep(RECLAIM_INTERVAL_SECONDS)
+        await asyncio.sleep(RECLAIM_INTERVAL_SECONDS * max(1.0, cpu_seconds / _RECLAIM_CPU_SECONDS))
+        start_seconds = time.thread_time()
         if sys.getallocatedblocks() <= max_block_count:
             gc.collect()
         _trim_heap()
+        cpu_seconds = time.thread_time() - start_seconds

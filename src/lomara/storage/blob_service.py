@@ -10,9 +10,10 @@ from lomara.storage.buffers import BufferPool
 from lomara.storage.copy_limiter import CopyLimiter
 from lomara.storage.incoming_copy import IncomingCopy
 from lomara.storage.node_blobs import NodeBlobs
-from lomara.storage.peers import check_digest
+from lomara.storage.peers import check_digest, receive_blob
 from lomara.transport.connection import Connection
 from lomara.transport.messages import (
+    MAX_SMALL_BLOB_BYTES,
     BlobRequest,
     Body,
     Continue,
@@ -49,6 +50,10 @@ class BlobService:
             return
         if request.size > MAX_BLOB_BYTES:
             raise LomaraError("too_large", f"{request.size=} exceeds {MAX_BLOB_BYTES}")
+        is_body_sent = request.size <= MAX_SMALL_BLOB_BYTES and connection.has_buffered_input
+        if type(request) is PutBlob and is_body_sent:
+            await self._receive_small_copy(connection, request)
+            return
         if isinstance(request, PutBlob):
             await self._receive_copy(connection, request, sender)
             return
@@ -98,6 +103,15 @@ class BlobService:
             expect_reply(await receive_reply(connection), Received)
         finally:
             self._striped_copies.pop(blob.id, None)
+
+    async def _receive_small_copy(self, connection: Connection, request: PutBlob) -> None:
+        """It needs no reservation, since a connection of a spilled copy holds as much memory."""
+        blob = Blob(request.id, request.digest, request.size, [])
+        data = self._buffers.allocate(blob.size)
+        await receive_blob(connection, blob, data)
+        with send_pending_frames(connection):
+            await self._blobs.write_copy(blob, data)
+        connection.send_header(Stored())
 
     async def _receive_stripe(self, connection: Connection, request: PutStripe) -> None:
         copy, size = self._striped_copies.get(request.id, (None, 0))

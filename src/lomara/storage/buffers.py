@@ -9,6 +9,9 @@ from collections import defaultdict, deque
 
 import numpy as np
 
+# The C library's heap reuses a buffer up to this size at less cost. It is not page-aligned, and
+# `used_bytes` omits it.
+MAX_HEAP_BYTES = 64 * 1024
 _SIZE_CLASSES_PER_DOUBLING = 16
 _IDLE_SECONDS = 30.0
 _MAX_RESIZE_FACTOR = 4
@@ -65,6 +68,8 @@ class BufferPool:
 
     def allocate(self, size: int) -> memoryview:
         """Return `size` bytes with arbitrary content."""
+        if size <= MAX_HEAP_BYTES:
+            return np.empty(size, np.uint8).data
         capacity = round_to_size_class(size)
         with self._lock:
             self._collect_finalized()

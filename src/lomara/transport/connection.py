@@ -61,6 +61,11 @@ class Connection:
     def is_open(self) -> bool:
         return not self.stream.is_closing()
 
+    @property
+    def has_buffered_input(self) -> bool:
+        """Whether bytes that follow the last header have been read with it."""
+        return bool(self._read_ahead)
+
     def abort(self) -> None:
         self.stream.abort()
 

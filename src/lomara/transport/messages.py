@@ -27,6 +27,7 @@ from lomara.protocol.values import (
     TaskScalars,
 )
 
+MAX_SMALL_BLOB_BYTES = 256 * 1024
 MAX_HEADER_BYTES = 512 * 1024
 # Between a gateway and a node. min_sum_size members of a large merged job exceed the usual limit.
 MAX_SUM_HEADER_BYTES = 16 * 2**20
@@ -119,7 +120,10 @@ class TakeEvaluations(Request, tag="take_evaluations"):
 
 
 class PutBlob(Request, tag="put_blob"):
-    """Nodes only: store and fsync a copy."""
+    """Nodes only: store and fsync a copy.
+
+    A body of up to MAX_SMALL_BLOB_BYTES may precede Continue, which the server may then omit.
+    """
 
     id: BlobId
     digest: Digest

@@ -12,6 +12,7 @@ from lomara.protocol.values import Blob
 from lomara.runtime.concurrency import run_together
 from lomara.transport.connection import Connection, Pacer
 from lomara.transport.messages import (
+    MAX_SMALL_BLOB_BYTES,
     AddSums,
     Body,
     Continue,
@@ -62,8 +63,18 @@ class NodeTransferClient:
         """Return once the worker's node has checked the digest and fsynced its copy."""
         if stripe_count > 1:
             await self._put_stripes(address, blob, data, stripe_count)
+        elif blob.size <= MAX_SMALL_BLOB_BYTES and self.pace_body is None:
+            await self._put_small_blob(address, blob, data)
         else:
             await self._put_bytes(address, PutBlob(blob.id, blob.digest, blob.size), data)
+
+    async def _put_small_blob(self, address: str, blob: Blob, data: memoryview) -> None:
+        request = PutBlob(blob.id, blob.digest, blob.size)
+        connection, reply = await self._pool.send_request(address, request, body=data)
+        with self._pool.use(connection):
+            if isinstance(reply, Continue):  # The worker did not see that the body had begun.
+                reply = await receive_reply(connection)
+            expect_reply(reply, Stored)
 
     async def _put_stripes(
         self, address: str, blob: Blob, data: memoryview, stripe_count: int

@@ -24,6 +24,8 @@ _Expected = TypeVar("_Expected")
 # A connection that was used within these real seconds is kept beyond max_idle_count. A box with
 # short leases would otherwise pay a handshake whenever it alternates between workers.
 _RECENT_USE_SECONDS = 5.0
+_FIRST_PART_BYTES = 32 * 1024  # Of a body, in its request's write.
+_NO_BODY = memoryview(b"")
 ConnectLimiter = Callable[[], AbstractAsyncContextManager[object]]
 
 
@@ -94,20 +96,25 @@ class ConnectionPool:
         self._active: dict[Connection, str] = {}
 
     async def send_request(
-        self, address: str, request: Request, channel: Channel | None = None
+        self,
+        address: str,
+        request: Request,
+        channel: Channel | None = None,
+        body: memoryview = _NO_BODY,
     ) -> tuple[Connection, AnyReply]:
         """Return the first reply and its connection, which the caller passes to `use`.
 
-        A `channel` to the worker of `address` replaces a connection of the pool.
+        A `channel` to the worker of `address` replaces a connection of the pool. `body` follows
+        the request without a reply in between.
         """
         if channel is not None:
             connection = Connection(channel)
-            return connection, await self._exchange(connection, address, request)
+            return connection, await self._exchange(connection, address, request, body)
         if idle := self._take_idle_connection(address):
             with suppress(ConnectionError):  # The server closed it while it was idle.
-                return idle, await self._exchange(idle, address, request)
+                return idle, await self._exchange(idle, address, request, body)
         connection = await self._acquire_connection(address)
-        return connection, await self._exchange(connection, address, request)
+        return connection, await self._exchange(connection, address, request, body)
 
     def _take_idle_connection(self, address: str, min_time: float = -math.inf) -> Connection | None:
         """Return the last one that was released, unless that was before min_time."""
@@ -190,11 +197,15 @@ class ConnectionPool:
             del self._idle[oldest]
             oldest.abort()
 
-    async def _exchange(self, connection: Connection, address: str, request: Request) -> AnyReply:
+    async def _exchange(
+        self, connection: Connection, address: str, request: Request, body: memoryview
+    ) -> AnyReply:
         self._active[connection] = address
         connection.stream.timeout_seconds = self.timeout_seconds
         with self.abort_on_error(connection):
-            connection.send_header(request)
+            connection.send_header(request, body[:_FIRST_PART_BYTES])
+            if len(body) > _FIRST_PART_BYTES:
+                await connection.send_body(body[_FIRST_PART_BYTES:])
             return await receive_reply(connection)
 
     async def _connect(self, address: str, timeout_seconds: float) -> Connection:
