@@ -8,7 +8,7 @@ from lomara.protocol.clock import REAL_TIME_CLOCK
 
 def create_ticket(lease: str = "box:1", size: int = 0, **fields: object) -> SimpleNamespace:
     defaults = {"deadline": 1000.0, "due_time": 300.0, "train_seconds": 50.0, "train": True}
-    defaults |= {"upload_bytes": MAX_SMALL_UPDATE_BYTES + 1, "lease_seconds": 50.0}
+    defaults["upload_bytes"] = MAX_SMALL_UPDATE_BYTES + 1
     return SimpleNamespace(
         lease=lease,
         job="job",
@@ -80,8 +80,9 @@ def test_stale_update_waits_for_the_round_that_a_newer_ticket_names() -> None:
 @pytest.mark.parametrize(
     ("fields", "now", "expected_seconds"),
     [
+        ({}, 51.0, 10.0),  # The lease took 1 s, although its task declares 50.
         ({}, 100.0, 50.0),  # The lease's duration.
-        ({"lease_seconds": 500.0}, 100.0, 60.0),  # The maximum.
+        ({}, 150.0, 60.0),  # The maximum.
         ({}, 269.6, 20.0),  # Two thirds of the time until its round's end.
         ({"deadline": 130.4}, 100.0, 20.0),
         ({}, 295.0, 4.6),  # Never less than a large update.
@@ -93,7 +94,7 @@ def test_stale_update_waits_for_the_round_that_a_newer_ticket_names() -> None:
 def test_small_update_waits_longer(fields: dict, now: float, expected_seconds: float) -> None:
     rule = FlushRule(REAL_TIME_CLOCK)
     ticket = create_ticket(upload_bytes=MAX_SMALL_UPDATE_BYTES, **fields)
-    rule.expect_update(ticket)
+    rule.expect_update(ticket, 50.0)
 
     assert rule.get_hold_seconds(ticket, now, 0) == pytest.approx(expected_seconds)
 
@@ -101,6 +102,7 @@ def test_small_update_waits_longer(fields: dict, now: float, expected_seconds: f
 def test_small_update_waits_no_longer_after_its_round_or_in_a_drain() -> None:
     rule, ticket = FlushRule(REAL_TIME_CLOCK), create_ticket(upload_bytes=1000)
     rule.expect_update(create_ticket("newer:1", due_time=600.0))
+    rule.expect_update(ticket, 0.0)
 
     assert rule.get_hold_seconds(ticket, 400.0, 0) == 10.0
     rule.is_draining = True

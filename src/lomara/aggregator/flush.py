@@ -1,5 +1,6 @@
 """When a worker stops waiting for more updates, and stores their sum."""
 
+import math
 from collections import Counter
 
 from lomara.aggregator.tickets import SumKey, Ticket
@@ -29,8 +30,8 @@ class FlushRule:
     It is full when this worker expects no further update for it. Its deadline is the earliest of
     its updates'. An update waits for HOLD_FRACTION of its lease's duration, which adds that
     fraction to the spool in use, and for max_hold_seconds at most. It stops waiting in time for
-    its round. A small update waits longer, until its round ends. Times are cluster seconds. See
-    journal/update-cost.md and journal/worker-cost.md.
+    its round. A small update may wait for as long as its lease has run, within the round of its
+    grant. Times are cluster seconds. See journal/update-cost.md and journal/worker-cost.md.
     """
 
     def __init__(
@@ -41,12 +42,13 @@ class FlushRule:
         self._clock = clock
         self._max_hold_seconds = max_hold_seconds
         self.is_draining = False  # A drain waits for the answers, so no hold is extended.
-        self._expected: dict[str, tuple[SumKey, float]] = {}  # With the deadline, by lease ID.
+        # With the deadline and the time of the first transfer, by lease ID.
+        self._expected: dict[str, tuple[SumKey, float, float]] = {}
         self._expected_counts: Counter[SumKey] = Counter()
         self._box_leases: dict[tuple[SumKey, str], str] = {}  # The expected lease of each box.
         self._due_times: dict[str, float] = {}  # The latest that a ticket has named, by job.
 
-    def expect_update(self, ticket: Ticket) -> None:
+    def expect_update(self, ticket: Ticket, now: float = math.inf) -> None:
         """Call when a transfer of the lease starts."""
         if ticket.due_time > self._due_times.get(ticket.job, 0.0):
             self._due_times[ticket.job] = ticket.due_time
@@ -56,14 +58,14 @@ class FlushRule:
             if earlier_lease_id := self._box_leases.get((key, box)):
                 self.forget_update(earlier_lease_id)
             self._box_leases[key, box] = ticket.lease
-            self._expected[ticket.lease] = (key, ticket.deadline)
+            self._expected[ticket.lease] = (key, ticket.deadline, now)
             self._expected_counts[key] += 1
 
     def forget_update(self, lease_id: str) -> SumKey | None:
         """The update has arrived or never will. Return its key, if it was expected."""
         if lease_id not in self._expected:
             return None
-        key, _ = self._expected.pop(lease_id)
+        key = self._expected.pop(lease_id)[0]
         del self._box_leases[key, parse_lease_id(lease_id)[0]]
         self._expected_counts[key] -= 1
         if not self._expected_counts[key]:
@@ -83,7 +85,10 @@ class FlushRule:
         return now > ticket.expiry_time + self._clock.to_cluster_seconds(_STORE_GRACE_SECONDS)
 
     def get_hold_seconds(self, ticket: Ticket, now: float, waiting_count: int) -> float:
-        """Return how long the lease's update may wait with waiting_count others, or less than 0."""
+        """Return how long the lease's update may wait with waiting_count others, or less than 0.
+
+        Call it before forget_update.
+        """
         size = ticket.model.size
         store_seconds = self._clock.to_cluster_seconds(
             _COMMIT_SECONDS + size / _STORE_BYTES_PER_SECOND
@@ -100,10 +105,11 @@ class FlushRule:
             hold_seconds = min(hold_seconds, spare_seconds - add_seconds)
         # The lease's deadline can be the instant at which the update becomes stale.
         hold_seconds = min(hold_seconds, self._max_hold_seconds, ticket.deadline - end_time)
-        if self.is_draining or ticket.upload_bytes > MAX_SMALL_UPDATE_BYTES:
+        expected = self._expected.get(ticket.lease)
+        if expected is None or self.is_draining or ticket.upload_bytes > MAX_SMALL_UPDATE_BYTES:
             return hold_seconds
         # After its own round, an update without a receipt keeps its box from the next version.
         spare_seconds = min(ticket.due_time, ticket.deadline) - end_time - add_seconds
-        max_seconds = min(SMALL_UPDATE_HOLD_SECONDS, ticket.lease_seconds)
+        max_seconds = min(SMALL_UPDATE_HOLD_SECONDS, now - expected[2])
         extended_seconds = min(max_seconds, _SMALL_UPDATE_HOLD_FRACTION * spare_seconds)
         return max(hold_seconds, extended_seconds) if spare_seconds > 0 else hold_seconds

@@ -197,7 +197,7 @@ class SumWriter:
     def expect_update(self, ticket: Ticket) -> None:
         """Make the lease's batch wait for its update, because one of its transfers has started."""
         if ticket.lease not in self._members:
-            self._rule.expect_update(ticket)
+            self._rule.expect_update(ticket, self._context.link.get_cluster_time())
 
     def cancel_expected_update(self, lease_id: str) -> None:
         """The lease has ended without an upload, so its batch stops waiting for it."""
@@ -234,10 +234,10 @@ class SumWriter:
         answer = asyncio.get_running_loop().create_future()
         self._members[ticket.lease] = SpooledUpdate(ticket, layout, slot, digest, answer)
         context, key = self._context, ticket.sum_key
-        self._rule.forget_update(ticket.lease)
         hold_seconds = self._rule.get_hold_seconds(
             ticket, context.link.get_cluster_time(), self._committer.count_waiting_updates(key)
         )
+        self._rule.forget_update(ticket.lease)
         flush_time = self._compute_flush_time(context.cluster_clock.to_real_seconds(hold_seconds))
         self._committer.add_update(key, update, flush_time)
         self._start_batches(key)

@@ -11,7 +11,7 @@ import numpy as np
 
 # The C library's heap reuses a buffer up to this size at less cost. It is not page-aligned, and
 # `used_bytes` omits it.
-MAX_HEAP_BYTES = 64 * 1024
+MAX_HEAP_BYTES = 16 * 1024
 _SIZE_CLASSES_PER_DOUBLING = 16
 _IDLE_SECONDS = 30.0
 _MAX_RESIZE_FACTOR = 4
