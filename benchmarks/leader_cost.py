@@ -7,6 +7,11 @@ and 140 tasks that are submitted through the API. Then 40% of the boxes reconnec
 leader's node fails. Each cell has one process of mocks. With over twice as many usable cores as
 cells, each leader and each mock process gets one. Times are real.
 
+One cell of `national`, as at full size:
+
+    --workload national --fleet-scale 0.085 --time-scale 1 --cells 2 --small-root --failed-cell 1 \\
+    --centre 12 1 --unpinned
+
 At the default time scale, the fleet's demand limits 8 cells. `--time-scale 8` saturates them.
 """
 
@@ -31,6 +36,7 @@ from mock_cell import CellCounters, run_mock_cell
 from msgspec.structs import replace
 
 from lomara.config import NodeSpec
+from lomara.coordinator.replication.takeover import list_preferred_leaders
 from lomara.deployment.initialize import create_cluster
 from lomara.deployment.local import LocalCluster
 from lomara.deployment.ports import PortAllocator
@@ -44,7 +50,6 @@ from lomara.simulation.site_cells import divide_sites
 from lomara.simulation.workload import Scale, create_task_spec, load_workload
 from lomara.testing.waiting import wait_until_async as wait_until
 
-COORDINATORS = ("node0", "node1", "node2")
 # (aggregators, workers on each), without and with gateways.
 DIRECT_CENTRE = (14, 6)
 GATEWAY_CENTRE = (5, 3)
@@ -69,6 +74,8 @@ class Sample(NamedTuple):
     follower_cpu_seconds: float
     mock_cpu_seconds: float
     seconds_since_grant: float
+    welcome_count: int
+    receipt_seconds: float
 
 
 class Benchmark:
@@ -100,7 +107,11 @@ class Benchmark:
                 process.kill()
 
     def _start_mocks(self):
-        site_cells = divide_sites(Population(self._workload).sites, self._options.cells)
+        box_counts, first_cell = Population(self._workload).sites, int(self._options.small_root)
+        site_cells = divide_sites(box_counts, self._options.cells - first_cell)
+        site_cells = {site: first_cell + cell for site, cell in site_cells.items()}
+        if first_cell:
+            site_cells[min(box_counts, key=box_counts.get)] = 0
         if self._options.cells > 1:
             assign_sites(self._cluster, site_cells)
         for cell, counters in enumerate(self._counters):
@@ -143,19 +154,19 @@ class Benchmark:
     async def _sleep_until(self, seconds):
         await asyncio.sleep(self._start_time + seconds - time.monotonic())
 
-    async def _find_leaders(self, failed_node=None):
+    async def _find_leaders(self, failed_nodes=()):
         """Return the status of each cell, or of the cluster if it has only one."""
         while True:
             status = await self._injector.wait_for_leader()
             cells = status.cells or [status]
-            if all(cell.leader not in (None, failed_node) for cell in cells):
+            if all(cell.leader not in (None, *failed_nodes) for cell in cells):
                 return cells
 
     def _pin_processes(self, leaders):
         """Give each leader and each mock process a core, if that leaves one for the rest."""
         coordinators = {
             (name, int(command[-1]) if "--cell" in command else 0): process
-            for name in COORDINATORS
+            for name in list_coordinators(self._options)
             for process in self._cluster.list_processes(name)
             if "lomara.coordinator.server" in (command := process.cmdline())
         }
@@ -167,7 +178,7 @@ class Benchmark:
         )
         mocks = [psutil.Process(process.pid) for process in self._mocks]
         pinned = dict(zip([*self._leaders, *mocks], reversed(self._cores), strict=False))
-        if not (other_cores := self._cores[: -2 * len(leaders)]):
+        if self._options.unpinned or not (other_cores := self._cores[: -2 * len(leaders)]):
             return
         for process in (psutil.Process(), *mocks, *self._cluster.list_processes()):
             cores = [pinned[process]] if process in pinned else other_cores
@@ -200,9 +211,11 @@ class Benchmark:
     async def _fail_leader(self):
         await self._sleep_until(self._failover_time - 1)
         leader = (await self._find_leaders())[self._options.failed_cell].leader
+        names = list_preferred_leaders(list_coordinators(self._options), self._options.failed_cell)
+        names = sorted(names, key=lambda name: name != leader)[: self._options.failed_count]
         await self._sleep_until(self._failover_time)
-        await self._injector.start_fault(self._options.fault, [leader])
-        self._pin_processes(await self._find_leaders(failed_node=leader))
+        await self._injector.start_fault(self._options.fault, names)
+        self._pin_processes(await self._find_leaders(names))
 
     async def _record_samples(self):
         cells, previous_seconds = self._counters, {}
@@ -228,10 +241,16 @@ class Benchmark:
                     leader_cpu_seconds,
                     follower_cpu_seconds,
                     sum(cell.cpu_seconds for cell in cells),
-                    now - min(cell.last_grant_time for cell in cells),
+                    now - min(x.last_grant_time for x in cells[self._options.small_root :]),
+                    sum(cell.welcome_count for cell in cells),
+                    max(cell.receipt_seconds for cell in cells),
                 )
             )
             await asyncio.sleep(SAMPLE_SECONDS)
+
+
+def list_coordinators(options):
+    return [f"node{index}" for index in range(options.coordinators)]
 
 
 def select_samples(samples, start_time, end_time):
@@ -245,6 +264,8 @@ def describe_load(samples):
     return (
         f"{lease_count / seconds:,.0f} leases/s, "
         f"{(last.acknowledged_count - first.acknowledged_count) / seconds:,.0f} updates/s, "
+        f"{(last.welcome_count - first.welcome_count) / seconds:,.0f} joins/s, "
+        f"receipts within {max(x.receipt_seconds for x in samples):.1f} s, "
         f"leaders {cpu_seconds / seconds:.0%} of a core, "
         f"{cpu_seconds / max(lease_count, 1) * 1e6:.0f} us per lease, "
         f"followers {(last.follower_cpu_seconds - first.follower_cpu_seconds) / seconds:.0%}, "
@@ -298,8 +319,9 @@ def print_report(samples, phase_times, is_verbose):
 
 def create_local_cluster(path, options):
     ports = PortAllocator()
-    aggregator_count, worker_count = GATEWAY_CENTRE if options.gateways else DIRECT_CENTRE
-    nodes = [NodeSpec(name=name, roles=("coordinator",)) for name in COORDINATORS]
+    default_centre = GATEWAY_CENTRE if options.gateways else DIRECT_CENTRE
+    aggregator_count, worker_count = options.centre or default_centre
+    nodes = [NodeSpec(name=name, roles=("coordinator",)) for name in list_coordinators(options)]
     nodes += [
         NodeSpec(name=f"store{index}", roles=("aggregator",), worker_count=worker_count)
         for index in range(aggregator_count)
@@ -321,8 +343,20 @@ def main():
     parser.add_argument("--sites", type=int, default=40)
     parser.add_argument("--cells", type=int, default=1)
     parser.add_argument("--failed-cell", type=int, default=0, help="Its leader's node fails.")
+    parser.add_argument("--small-root", action="store_true", help="The root gets one site.")
+    parser.add_argument("--coordinators", type=int, default=3)
+    parser.add_argument("--failed-count", type=int, default=1, help="The leader's successors too.")
+    parser.add_argument(
+        "--join-flood",
+        type=float,
+        default=0.0,
+        metavar="SECONDS",
+        help="In place of the reconnection, further boxes join and leave as fast as they can.",
+    )
+    parser.add_argument("--unpinned", action="store_true", help="No process gets its own core.")
     parser.add_argument("--time-scale", type=float, default=1.25)
     parser.add_argument("--gateways", action="store_true", help="Two gateways serve each site.")
+    parser.add_argument("--centre", type=int, nargs=2, metavar=("AGGREGATORS", "WORKERS"))
     parser.add_argument(
         "--fault",
         choices=("kill", "pause"),
@@ -349,13 +383,15 @@ def main():
         workload = create_headroom_workload(scale, arguments.tasks, arguments.sites)
     reconnection_time = arguments.phase_times[0] * scale.time_scale
     events = [
-        replace(x, at_seconds=reconnection_time) for x in workload.events if not x.is_node_fault
+        replace(x, at_seconds=reconnection_time)
+        for x in workload.events
+        if not (x.is_node_fault or arguments.join_flood)
     ]
     workload = replace(workload, events=tuple(events))
     with tempfile.TemporaryDirectory(prefix="lomara-leader-") as directory:
         cluster = create_local_cluster(arguments.directory or Path(directory), arguments)
         with contextlib.closing(cluster):
-            for name in COORDINATORS:
+            for name in list_coordinators(arguments):
                 cluster.start_node(name)
             benchmark = Benchmark(cluster, workload, arguments)
             cluster.wait_until_ready()

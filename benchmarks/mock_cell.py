@@ -46,6 +46,8 @@ class CellCounters(ctypes.Structure):
             "acknowledged_count",
             "last_grant_time",
             "cpu_seconds",
+            "welcome_count",
+            "receipt_seconds",  # For which the oldest sum has waited for its verdict.
             "lost_session_count",
             "cut_off_count",  # The workers that would have closed their boxes' connections.
         )
@@ -56,6 +58,8 @@ class MockCell:
     def __init__(self, directory, workload, options, cell, sites, counters):
         self._cluster = LocalCluster(directory)
         self._has_gateways = options.gateways
+        self._flood_times = options.phase_times[0], options.phase_times[0] + options.join_flood
+        self._failed_cell = options.failed_cell
         self._cell = cell
         self._sites = sites
         self._counters = counters
@@ -121,11 +125,15 @@ class MockCell:
         await run_with_background(fleet.run_workload(), self._publish_counters())
 
     async def _publish_counters(self):
-        cut_off_workers = set()
+        cut_off_workers, is_flooded = set(), self._cell == self._failed_cell
         while True:
             workers = self._fleet.workers.items()
             cut_off_workers |= {name for name, worker in workers if not worker.link.has_quorum}
             self._copy_counters(cut_off_workers)
+            seconds = time.monotonic() - self._counters.start_time
+            if is_flooded and self._flood_times[0] <= seconds < self._flood_times[1]:
+                for _, worker in workers:
+                    worker.flood_joins(self._sites[0])
             await asyncio.sleep(COPY_SECONDS)
 
     def _copy_counters(self, cut_off_workers):
@@ -136,6 +144,9 @@ class MockCell:
         counters.acknowledged_count = fleet.acknowledged_count
         counters.last_grant_time = fleet.last_grant_time
         counters.cpu_seconds = time.process_time()
+        counters.welcome_count, now = fleet.welcome_count, time.monotonic()
+        send_times = (next(iter(x.send_times.values()), now) for x in fleet.workers.values())
+        counters.receipt_seconds = now - min(send_times)
         counters.lost_session_count = sum(x.session_count - 1 for x in fleet.workers.values())
         counters.cut_off_count = len(cut_off_workers)
 

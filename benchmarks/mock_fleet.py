@@ -8,9 +8,11 @@ from collections import defaultdict
 from types import SimpleNamespace
 
 from lomara.aggregator.clock import ResponsiveClock
+from lomara.aggregator.control import MAX_JOINING_COUNT
 from lomara.aggregator.link import LeaderLink
 from lomara.gateway.privacy import compute_sum_id
 from lomara.protocol import link
+from lomara.protocol.box import Capacity, Hello
 from lomara.protocol.gateways import MAX_SUM_SIZE
 from lomara.protocol.values import Blob, create_blob_id
 from lomara.simulation.population import Population
@@ -23,6 +25,8 @@ timeline.TICK_SECONDS = 0.005
 worker.SUM_SECONDS = 0.5
 GATEWAY_SUM_SECONDS = 60.0
 NORM_SIGMA = 0.5  # Of the logarithm of an update's norm.
+FIRST_FLOOD_CONNECTION = 10**9
+FLOOD_CAPACITY = Capacity(2, 4.0, 10.0, 50.0, ("unused",), ("unused",))
 
 
 class MockWorker(worker.VirtualWorker):
@@ -35,6 +39,8 @@ class MockWorker(worker.VirtualWorker):
         self.reports = SimpleNamespace(append=self.link.send_report)
         self._is_first_of_node = info.name.endswith("/0")
         self.session_count = 0
+        self.send_times = {}  # Monotonic, of the sums without a verdict, by blob ID.
+        self.flood_connections = set()  # Of the boxes of flood_joins that await a welcome.
         self._origins = {}  # Of the updates without a verdict, by lease ID.
 
     def create_blob(self, size):
@@ -63,10 +69,20 @@ class MockWorker(worker.VirtualWorker):
     def _store_sum(self, updates, size):
         report = self.create_sum_report(updates, size)
         self._stored_sums[report.blob.id] = report
+        self.send_times[report.blob.id] = time.monotonic()
         self.link.send_report(report)
+
+    def flood_joins(self, site):
+        """Keep as many boxes waiting as a worker admits. Each leaves at its welcome."""
+        for index in range(MAX_JOINING_COUNT):
+            if (connection := FIRST_FLOOD_CONNECTION + index) not in self.flood_connections:
+                self.flood_connections.add(connection)
+                hello = Hello(1, f"{self.info.name}-{index}", site, FLOOD_CAPACITY, [], [])
+                self.link.send_report(link.BoxJoined(connection, hello))
 
     def handle_verdict(self, verdict):
         super().handle_verdict(verdict)
+        self.send_times.pop(verdict.blob_id, None)
         for lease_id in [*verdict.acknowledged, *(item.lease for item in verdict.rejected)]:
             self._origins.pop(lease_id, None)
 
@@ -94,6 +110,9 @@ class MockWorker(worker.VirtualWorker):
                 self.handle_verdict(order)
             case link.WelcomeBox():
                 fleet.welcome_count += 1
+                if order.connection in self.flood_connections:
+                    self.flood_connections.remove(order.connection)
+                    self.link.send_report(link.BoxLeft(order.box, order.connection, 0.0))
             case link.RevokeLease():
                 fleet.boxes.revoke_lease(order.lease)
             case link.CompactSums():

@@ -9,6 +9,7 @@ from types import SimpleNamespace
 
 from aiohttp import WSMsgType
 
+from lomara.consensus.keys import Head
 from lomara.consensus.log import LeadershipLost, LogCompacted, LogTail
 from lomara.protocol.errors import LomaraError
 
@@ -154,6 +155,10 @@ class Log:
 
     async def read_snapshot_index(self):
         return self._store.snapshot[1]
+
+    async def read_head(self):
+        store = self._store
+        return await self._call(lambda: Head(store.epoch, store.leader, len(store.batches)))
 
     async def read(self, after_index):
         def get_tail():

@@ -181,6 +181,9 @@ class ReplicatedLog:
         """Return None until the first change of the nodes."""
         return decode_cluster(await self._client.get(CLUSTER_KEY, READ_TIMEOUT_SECONDS))
 
+    async def read_head(self) -> Head:
+        return decode_head(await self._client.get(self._keys.head, READ_TIMEOUT_SECONDS))
+
     async def read_snapshot_index(self) -> int:
         stored = await self._client.get(self._keys.snapshot, READ_TIMEOUT_SECONDS)
         return decode_record(stored).index if stored else 0

@@ -23,6 +23,7 @@ from lomara.coordinator.node_audit import collect_node_changes
 from lomara.coordinator.replication.copy_count import follow_copy_count
 from lomara.coordinator.replication.driver import Driver
 from lomara.coordinator.replication.handover import run_with_handover
+from lomara.coordinator.replication.priority import prioritize_leader
 from lomara.protocol.cells import ROOT_CELL
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.link import LINK_PATH
@@ -54,6 +55,7 @@ async def serve_coordinator(node_directory: Path, cell: int = ROOT_CELL) -> None
     app.router.add_get(LINK_PATH, partial(handle_link, driver, config))
     tasks = BackgroundTasks()
     tasks.start(follow_copy_count(driver, config))
+    tasks.start(prioritize_leader(driver, config))
     if cell == ROOT_CELL:
         app.router.add_get(CELL_LINK_PATH, partial(handle_cell_link, driver, config))
         tasks.start(collect_node_changes(driver, config))

@@ -40,6 +40,7 @@ from lomara.coordinator.dashboard.tenants import list_tenants
 from lomara.coordinator.node_changes import UNREAD_LIST_PROBLEM, describe_pending_change
 from lomara.coordinator.replication.admission import Priority
 from lomara.coordinator.replication.driver import Driver
+from lomara.coordinator.replication.standby import FollowerReport, FollowerReports
 from lomara.coordinator.replication.upgrade import describe_outdated_peers, list_outdated_nodes
 from lomara.coordinator.zones import assess_zones
 from lomara.protocol import api
@@ -79,6 +80,7 @@ class Probe(msgspec.Struct):
     has_unsaved_node_list: bool = False
     unlinked_sites: tuple[str, ...] = ()  # Whose gateways ask this follower for a leader.
     version: str | None = None  # Of its software.
+    follower_report: FollowerReport | None = None
 
 
 class SiteOverview(NamedTuple):
@@ -185,13 +187,21 @@ class LocalHandlers:
         return await self._endpoints.get_endpoints(self._driver.controller.state, identity)
 
     async def list_workers(self, request: web.Request, identity: Identity | None) -> CellWorkers:
-        self._forwarder.get_leader()  # Without a quorum, this replica may be outdated.
+        self._check_replica()
         return list_cell_workers(self._driver.controller.state)
 
     async def summarize_fleet(self, request: web.Request, _: Identity | None) -> FleetSummary:
         """The body is the identity of the root's caller."""
-        self._forwarder.get_leader()
-        return await self._summarize_fleet(msgspec.json.decode(await request.read(), type=Identity))
+        identity = msgspec.json.decode(await request.read(), type=Identity)
+        self._check_replica()
+        return await self._summarize_fleet(identity)
+
+    def _check_replica(self) -> None:
+        self._forwarder.get_leader()  # Without a quorum, this replica may be outdated.
+        if not self._driver.has_current_replica:
+            raise LomaraError(
+                "unavailable", f"coordinator {self._node.name} has no current replica"
+            )
 
     async def _summarize_fleet(self, identity: Identity) -> FleetSummary:
         state = self._driver.controller.state
@@ -367,6 +377,7 @@ class LocalHandlers:
         else:
             probe.role, probe.unlinked_nodes = "follower", tuple(self._driver.list_unlinked_nodes())
             probe.unlinked_sites = tuple(self._driver.list_requesting_sites())
+            probe.follower_report = self._driver.create_follower_report()
         return probe
 
     async def list_unlinked_nodes(self) -> list[Collection[str]]:
@@ -378,6 +389,10 @@ class LocalHandlers:
 
     async def list_followers(self) -> set[str]:
         return {name for name, x in (await self._collect_probes()).items() if x.role == "follower"}
+
+    async def collect_follower_reports(self) -> FollowerReports:
+        probes = await self._collect_probes()
+        return {name: x.follower_report for name, x in probes.items() if x.role != "no_quorum"}
 
     async def probe_format_versions(self) -> dict[str, int]:
         return {name: x.format_version for name, x in (await self._collect_probes()).items()}

@@ -59,6 +59,7 @@ from lomara.coordinator.dashboard.assets import (
 from lomara.coordinator.replication.admission import Priority
 from lomara.coordinator.replication.driver import Driver
 from lomara.coordinator.replication.isolation import resign_when_cut_from_site, resign_when_isolated
+from lomara.coordinator.replication.standby import poll_followers
 from lomara.coordinator.responses import create_error_response
 from lomara.protocol import api, routes
 from lomara.protocol.cells import ROOT_CELL
@@ -215,6 +216,11 @@ class _ApiServer:
             tasks.start(local.record_gateway_sites())
             tasks.start(self._forwarder.archiver.run())
             tasks.start(self._forwarder.access_recorder.run())
+        else:
+            collect_reports = local.collect_follower_reports
+            tasks.start(
+                poll_followers(driver.standby, lambda: driver.has_current_replica, collect_reports)
+            )
         yield
         await tasks.close()
         self._transfers.close()

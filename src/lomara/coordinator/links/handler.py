@@ -49,6 +49,11 @@ async def handle_link(
         config.cluster.check_certificate(identity)
     except LomaraError as error:
         raise web.HTTPUnauthorized(text=error.message) from error
+    if identity.role == "gateway" and not driver.is_leader:
+        if driver.leader and not driver.is_failover_in_progress:
+            driver.standby.record_gateway_request(identity.scope, asyncio.get_running_loop().time())
+        if driver.is_passive:
+            return create_follower_response(driver)
     state = driver.controller.state
     if identity.role == "gateway" and not identity.is_revoked(state.revoked):
         if (cell := state.get_site_cell(identity.scope)) != config.cell:

@@ -17,6 +17,7 @@ from lomara.coordinator.replication.leader_probe import (
     is_coordinator_listening,
 )
 from lomara.coordinator.replication.snapshots import SnapshotWriter
+from lomara.coordinator.replication.standby import FollowerReport, StandbySelector
 from lomara.coordinator.replication.takeover import TakeoverTimeout, get_successor_delay
 from lomara.coordinator.replication.term import Term
 from lomara.coordinator.replication.upgrade import Upgrade
@@ -30,6 +31,7 @@ from lomara.protocol.errors import LomaraError
 POLL_INTERVAL_SECONDS = 0.08
 # After a read that showed progress. Each read costs the cluster about 7 ms of CPU.
 PROGRESS_POLL_INTERVAL_SECONDS = 0.2
+HEAD_POLL_INTERVAL_SECONDS = 0.5  # Of a follower without a replica.
 # A failover is in progress when a quorum answers but the log has stood still for
 # stalled_log_seconds, and for this many takeover timeouts afterwards, in which the workers link to
 # the new leader.
@@ -49,6 +51,10 @@ Result = TypeVar("Result")
 logger = logging.getLogger(__name__)
 
 
+class _ReplayNotNeeded(Exception):
+    """Another follower has become the standby."""
+
+
 class Driver:
     def __init__(
         self,
@@ -63,7 +69,9 @@ class Driver:
         self._log = log
         self._snapshots = SnapshotWriter(config, log)
         self._takeover = TakeoverTimeout(config.timing)
-        self._probe = LeaderProbe(check_coordinator or partial(is_coordinator_listening, config))
+        check_coordinator = check_coordinator or partial(is_coordinator_listening, config)
+        self._probe = LeaderProbe(check_coordinator)
+        self.standby = StandbySelector(config, check_coordinator)
         self._index = 0  # Of the last applied batch.
         # Since the head was last reached: where the log had a gap, and whether it was corrupt.
         self._gap_index: int | None = None
@@ -78,6 +86,7 @@ class Driver:
         self.leader: str | None = None  # None while there is no quorum.
         # Whether the state is committed, and has reached the log's head since it was loaded.
         self.is_current_follower = False
+        self.is_passive = False  # It has an empty state, and reads only the log's head.
         self.upgrade = Upgrade(config)
 
     def _create_controller(self) -> Controller:
@@ -90,6 +99,10 @@ class Driver:
         return self._term is not None and self._term.is_active
 
     @property
+    def has_current_replica(self) -> bool:
+        return self.is_leader or self.is_current_follower
+
+    @property
     def has_term(self) -> bool:
         """Whether it leads, or has yet to log its resignation."""
         return self._term is not None
@@ -97,6 +110,9 @@ class Driver:
     @property
     def is_failover_in_progress(self) -> bool:
         return asyncio.get_running_loop().time() < self._failover_end_time
+
+    def create_follower_report(self) -> FollowerReport | None:
+        return None if self.has_term else self.standby.create_report(self.is_current_follower)
 
     def get_term(self) -> Term:
         if self._term is None or not self._term.is_active:
@@ -124,6 +140,7 @@ class Driver:
     def resign(self, reason: str) -> None:
         if self._term is not None:
             self._resignation_epoch = self.controller.state.epoch
+            self.standby.has_resigned = True
             self._term.resign(reason)
 
     async def execute(self, *commands: Command) -> None:
@@ -151,8 +168,12 @@ class Driver:
     async def run(self) -> None:
         while True:
             try:
+                if not self._must_replay():
+                    await self._watch_head()
                 await self._load()
                 epoch, clock_origin = await self._follow()
+            except _ReplayNotNeeded:
+                continue
             except LogCompacted as error:
                 if self._gap_index == self._index:  # No snapshot covers the missing batch.
                     await self._avoid_corrupt_member(error)
@@ -173,6 +194,37 @@ class Driver:
             except LeadershipLost as error:
                 logger.warning("leadership lost: %s", error)
             self.leader = self._term = None
+
+    def _must_replay(self) -> bool:
+        return self.standby.must_replay(self.is_current_follower, asyncio.get_running_loop().time())
+
+    async def _watch_head(self) -> None:
+        """Discard the replica, and return once this follower needs one."""
+        logger.info("another follower is the standby")
+        self.controller = self._create_controller()
+        self._on_state_discarded()
+        self.is_passive = self.standby.is_enabled = True
+        get_time, timing = asyncio.get_running_loop().time, self._config.timing
+        position, progress_time = (-1, -1), get_time()
+        while not self._must_replay():
+            read_time = get_time()
+            try:
+                head = await self._log.read_head()
+            except LomaraError:
+                self.leader, progress_time, self._failover_end_time = None, get_time(), -math.inf
+            else:
+                self.leader = head.leader if head.leader not in ("", self._config.name) else None
+                self.standby.has_resigned = self._get_resignation_delay_seconds(head.epoch) > 0
+                if position != (head.epoch, head.index):
+                    position, progress_time = (head.epoch, head.index), get_time()
+                elif read_time > progress_time + timing.max_failover_seconds:
+                    self.standby.force_replay(read_time)  # The standby does not take over.
+                else:
+                    timeout = self._takeover.get_seconds(time.monotonic())
+                    self._failover_end_time = read_time + FAILOVER_TIMEOUT_COUNT * timeout
+            await asyncio.sleep(HEAD_POLL_INTERVAL_SECONDS)
+        self.is_passive = False
+        logger.info("becoming the standby")
 
     async def _avoid_corrupt_member(self, error: Exception) -> None:
         self.leader, self.is_current_follower, self._has_read_corrupt_log = None, False, True
@@ -213,6 +265,8 @@ class Driver:
         position, revision = (-1, -1), -1
         progress_time = renewal_time = quorum_time = get_time()
         while True:
+            if not self._must_replay():
+                raise _ReplayNotNeeded
             read_time, delay_seconds = get_time(), POLL_INTERVAL_SECONDS
             try:
                 tail = await self._log.read(self._index)
@@ -231,7 +285,12 @@ class Driver:
                 if self._has_read_corrupt_log:
                     self._log.request_member_repair()
                 self._gap_index, self._has_read_corrupt_log = None, False
-                self.is_current_follower = 0 < tail.epoch == self.controller.state.epoch
+                state = self.controller.state
+                self.is_current_follower = 0 < tail.epoch == state.epoch
+                self.standby.record_state(
+                    len(state.boxes), self._config.name in state.draining_nodes
+                )
+                self.standby.has_resigned = self._get_resignation_delay_seconds(tail.epoch) > 0
                 timeout = self._takeover.get_seconds(time.monotonic())
                 if read_time > progress_time + timing.stalled_log_seconds:
                     self._failover_end_time = read_time + FAILOVER_TIMEOUT_COUNT * timeout
@@ -322,7 +381,10 @@ class Driver:
             self._index += 1
             await asyncio.sleep(0)
         is_at_head = tail.batches and self._index == tail.head_index and not self.upgrade.is_pending
-        if is_at_head and (snapshot := self._snapshots.encode_if_due(self.controller)):
+        if not is_at_head:
+            return
+        is_standby = self.standby.is_enabled and not self.standby.has_predecessor(is_current=True)
+        if snapshot := self._snapshots.encode_if_due(self.controller, is_standby=is_standby):
             self._snapshots.start_saving(self._index, snapshot)
 
 

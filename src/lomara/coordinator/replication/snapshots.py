@@ -33,7 +33,10 @@ class SnapshotWriter:
         self._stored_index = 0
         self._unchanged_count = 0  # Of the leader's reads of that index, one in each interval.
 
-    def encode_if_due(self, controller: Controller, *, is_leader: bool = False) -> bytes | None:
+    def encode_if_due(
+        self, controller: Controller, *, is_leader: bool = False, is_standby: bool = False
+    ) -> bytes | None:
+        """A standby takes every interval, because the other followers have no replica."""
         state = controller.state
         seconds = SNAPSHOT_INTERVAL_SECONDS * (1 + (len(state.boxes) >= LARGE_STATE_BOX_COUNT))
         # The cells' clocks start together, so each has another phase and another first coordinator.
@@ -51,7 +54,7 @@ class SnapshotWriter:
             return controller.save()
         self._unchanged_count = 0
         is_own_interval = coordinators[interval % len(coordinators)].name == self._config.name
-        return controller.save() if is_own_interval else None
+        return controller.save() if is_own_interval or is_standby else None
 
     def start_saving(self, index: int, snapshot: bytes) -> None:
         self._task = asyncio.create_task(self._save(index, snapshot))
