@@ -153,3 +153,48 @@ async def test_leaders_pause_delays_only_deferred_reports():
 
     assert await worker.commit_frames() == [release, evaluation]
     assert [frame.deferred_bytes // len(VALUES) for frame in worker.frames] == [0, 9]
+
+
+def create_join(box, connection):
+    capacity = Capacity(2, 4.0, 10.0, 50.0, ("data",), ("trainer",))
+    return link.BoxJoined(connection, Hello(1, box, "north", capacity, [], []))
+
+
+async def test_joins_and_departures_keep_to_the_window_and_delay_no_other_box():
+    worker = RecordingLink()
+    worker._record_commit(link.OrderFrame("session", 0.0, 0, [], join_window=10))
+    for index in range(500):
+        worker.send_report(link.BoxLeft(f"box{index}", index, 0.0))
+        worker.send_report(create_join(f"box{index}", 500 + index))
+    for sequence in range(1, 100, 2):
+        await worker.send_available_frames()
+        worker.send_report(release := link.BoxSent(Release("other:1", "uploaded")))
+        await worker.send_available_frames()
+
+        assert [len(frame.reports) for frame in worker.frames[sequence - 1 :]] == [10, 1]
+        assert worker.frames[-1].reports == [release]
+        worker._record_commit(link.OrderFrame("session", 0.0, sequence + 1, [], join_window=10))
+
+
+async def test_report_follows_the_waiting_join_of_its_box():
+    worker = RecordingLink()
+    worker._record_commit(link.OrderFrame("session", 0.0, 0, [], join_window=1))
+    reports = [create_join("first", 1), create_join("box", 2)]
+    reports += [link.BoxSent(Release("box:1", "uploaded")), link.BoxLeft("box", 2, 0.0)]
+    for report in reports:
+        worker.send_report(report)
+    await worker.send_available_frames()
+
+    assert [frame.reports for frame in worker.frames] == [reports[:1]]
+    assert await worker.commit_frames() == reports
+
+
+async def test_connections_that_end_before_their_joins_are_sent_leave_no_backlog():
+    worker = RecordingLink()
+    worker.send_report(expected := link.BoxLeft("box0", 0, 0.0))
+    for connection in range(1, 1000):
+        worker.send_report(create_join(box := f"box{connection % 10}", connection))
+        worker.send_report(link.BoxLeft(box, connection, 0.0))
+
+    assert worker._backlog_count == 1
+    assert await worker.commit_frames() == [expected]

@@ -68,6 +68,7 @@ class _SentFrame(NamedTuple):
     sequence: int
     report_count: int
     deferred_bytes: int
+    join_count: int
     encoded: bytes
 
 
@@ -87,10 +88,14 @@ class LeaderLink(LinkDialer):
         self._queue = ReportQueue()
         self._uncommitted: deque[_SentFrame] = deque()
         self._pause_end_time = 0.0  # Monotonic. Until then, no deferred report is sent.
-        self._backlog_count = 0
+        self._join_window: int | None = None
         self._sequence = 0
         self._has_output = asyncio.Event()
         self._is_collecting = False
+
+    @property
+    def _backlog_count(self) -> int:
+        return self._queue.report_count + sum(x.report_count for x in self._uncommitted)
 
     @property
     def is_congested(self) -> bool:
@@ -122,12 +127,16 @@ class LeaderLink(LinkDialer):
             return 0
         return MAX_UNCOMMITTED_DEFERRED_BYTES - sum(x.deferred_bytes for x in self._uncommitted)
 
+    def _get_join_budget(self) -> int:
+        if self._join_window is None:
+            return MAX_REPORTS_PER_FRAME
+        return self._join_window - sum(x.join_count for x in self._uncommitted)
+
     def _has_reports(self) -> bool:
-        return self._queue.has_reports(self._get_deferred_budget())
+        return self._queue.has_reports(self._get_deferred_budget(), self._get_join_budget())
 
     def send_report(self, report: Report) -> None:
         self._queue.add_report(report)
-        self._backlog_count += 1
         if isinstance(report, _URGENT_REPORT_TYPES) or not self._is_collecting:
             self._has_output.set()
 
@@ -165,7 +174,7 @@ class LeaderLink(LinkDialer):
             self._session = session
             self._queue = ReportQueue()
             self._uncommitted.clear()
-            self._backlog_count = self._sequence = 0
+            self._sequence = 0
         self._listener.on_link_opened(is_new_session)
 
     def _process_frame(self, frame: OrderFrame) -> None:
@@ -178,11 +187,12 @@ class LeaderLink(LinkDialer):
         self._frame_cluster_time, self.frame_wall_time = frame.time, frame.wall_time
         self._frame_real_time = time.monotonic()
         self._pause_end_time = self._frame_real_time + frame.pause_seconds
+        self._join_window = frame.join_window
         self._record_frame()
         while self._uncommitted and self._uncommitted[0].sequence <= frame.committed_sequence:
             sent = self._uncommitted.popleft()
-            self._backlog_count -= sent.report_count
-            if sent.deferred_bytes and not self._is_collecting and self._has_reports():
+            has_budget = sent.deferred_bytes or sent.join_count
+            if has_budget and not self._is_collecting and self._has_reports():
                 self._has_output.set()
         self._frame_interval = frame.interval
 
@@ -227,17 +237,18 @@ class LeaderLink(LinkDialer):
     def _encode_frame(self, reports: list[Any], deferred_bytes: int = 0) -> bytes:
         """`reports` are already encoded."""
         # A large backlog can wait in the leader, which would lengthen the round trip.
-        order_time = (
-            self._frame_cluster_time if self._backlog_count < MAX_REPORTS_PER_FRAME else None
-        )
+        backlog_count = self._backlog_count + len(reports)
+        order_time = self._frame_cluster_time if backlog_count < MAX_REPORTS_PER_FRAME else None
         credits = self._listener.get_credits()
         return _encode(ReportFrame(self._sequence, reports, credits, order_time, deferred_bytes))
 
     def _create_frame(self) -> bytes:
-        reports, deferred_bytes = self._queue.take_reports(self._get_deferred_budget())
+        budgets = self._get_deferred_budget(), self._get_join_budget()
+        reports, deferred_bytes, join_count = self._queue.take_reports(*budgets)
         if not reports:
             return self._encode_frame([])
         self._sequence += 1
         encoded = self._encode_frame(reports, deferred_bytes)
-        self._uncommitted.append(_SentFrame(self._sequence, len(reports), deferred_bytes, encoded))
+        sent = _SentFrame(self._sequence, len(reports), deferred_bytes, join_count, encoded)
+        self._uncommitted.append(sent)
         return encoded

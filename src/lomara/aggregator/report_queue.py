@@ -2,6 +2,8 @@
 
 Such a report is *deferred*, and so is every later one of its lease until it has been sent. A report
 of a box's connection keeps its order with all of that box's. The boxes take turns.
+
+Before that, joins and departures wait for the leader's window, with their boxes' later reports.
 """
 
 from collections import Counter, OrderedDict, deque
@@ -33,11 +35,13 @@ class _Item(NamedTuple):
     source: str  # The box, or for a mean its task. Empty for the worker's own reports.
     is_bulk: bool
     lease: str = ""  # Empty if the report affects every lease of its source.
+    connection: int | None = None  # Of a join or a departure.
 
 
 class FrameContent(NamedTuple):
     reports: list[msgspec.Raw]
     deferred_bytes: int
+    join_count: int  # The joins and departures that have entered the window.
 
 
 def _create_item(report: link.Report) -> _Item:
@@ -49,9 +53,10 @@ def _create_item(report: link.Report) -> _Item:
         return _Item(_encode(report), box, isinstance(message, Evaluation), message.lease)
     encoded = _encode(report)
     if isinstance(report, link.BoxJoined):
-        return _Item(encoded, report.hello.box, len(encoded) > MAX_ORDINARY_HELLO_BYTES)
+        is_bulk = len(encoded) > MAX_ORDINARY_HELLO_BYTES
+        return _Item(encoded, report.hello.box, is_bulk, connection=report.connection)
     if isinstance(report, link.BoxLeft):
-        return _Item(encoded, report.box, False)
+        return _Item(encoded, report.box, False, connection=report.connection)
     if isinstance(report, link.EvaluationHeld):
         return _Item(encoded, report.lease.rpartition(":")[0], False, report.lease)
     if isinstance(report, link.EvaluationsPooled):
@@ -61,15 +66,21 @@ def _create_item(report: link.Report) -> _Item:
 
 class ReportQueue:
     def __init__(self) -> None:
+        self._waiting: OrderedDict[str, deque[_Item]] = OrderedDict()  # For the window, by box.
         self._items: deque[_Item] = deque()
         self._deferred: OrderedDict[str, deque[_Item]] = OrderedDict()  # By source.
         self._deferred_counts: Counter[tuple[str, str]] = Counter()  # By source and lease.
         self._source_bytes: Counter[str] = Counter()
         self._total_bytes = 0
+        self.report_count = 0
 
-    def has_reports(self, max_deferred_bytes: int) -> bool:
+    def has_reports(self, max_deferred_bytes: int, max_join_count: int) -> bool:
         """Whether take_reports has anything to do."""
-        return bool(self._items or (self._deferred and max_deferred_bytes > 0))
+        return bool(
+            self._items
+            or (self._deferred and max_deferred_bytes > 0)
+            or (self._waiting and max_join_count > 0)
+        )
 
     def check_space(self, box: str) -> None:
         """Call before adding a box's evaluation or hello."""
@@ -81,11 +92,37 @@ class ReportQueue:
             raise LomaraError("overloaded", message)
 
     def add_report(self, report: link.Report) -> None:
-        self._items.append(item := _create_item(report))
-        self._source_bytes[item.source] += len(item.encoded)
-        self._total_bytes += len(item.encoded)
+        item = _create_item(report)
+        waiting = self._waiting.get(item.source)
+        if (
+            waiting
+            and isinstance(report, link.BoxLeft)
+            and waiting[-1].connection == item.connection
+        ):
+            self._count_item(waiting.pop(), -1)  # The leader need not learn of this connection.
+            if not waiting:
+                del self._waiting[item.source]
+            return
+        if waiting or item.connection is not None:
+            self._waiting.setdefault(item.source, deque()).append(item)
+        else:
+            self._items.append(item)
+        self._count_item(item, 1)
 
-    def take_reports(self, max_deferred_bytes: int) -> FrameContent:
+    def _admit_joins(self, max_count: int) -> int:
+        count = 0
+        while self._waiting and count < max_count:
+            source, items = self._waiting.popitem(last=False)
+            self._items.append(items.popleft())
+            count += 1
+            while items and items[0].connection is None:
+                self._items.append(items.popleft())
+            if items:
+                self._waiting[source] = items
+        return count
+
+    def take_reports(self, max_deferred_bytes: int, max_join_count: int) -> FrameContent:
+        join_count = self._admit_joins(max_join_count)
         reports: list[msgspec.Raw] = []
         size = 0
         while self._items and len(reports) < MAX_REPORTS_PER_FRAME and size < FRAME_BYTES:
@@ -105,7 +142,7 @@ class ReportQueue:
                 size += self._take_deferred_item(items.popleft(), reports)
             if items:
                 self._deferred[source] = items
-        return FrameContent(reports, size)
+        return FrameContent(reports, size, join_count)
 
     def _follows_deferred_item(self, item: _Item) -> bool:
         source, counts = item.source, self._deferred_counts
@@ -122,9 +159,12 @@ class ReportQueue:
 
     def _take_item(self, item: _Item, reports: list[msgspec.Raw]) -> int:
         reports.append(msgspec.Raw(item.encoded))
-        size = len(item.encoded)
-        self._total_bytes -= size
-        self._source_bytes[item.source] -= size
+        self._count_item(item, -1)
+        return len(item.encoded)
+
+    def _count_item(self, item: _Item, sign: int) -> None:
+        self.report_count += sign
+        self._total_bytes += sign * len(item.encoded)
+        self._source_bytes[item.source] += sign * len(item.encoded)
         if not self._source_bytes[item.source]:
             del self._source_bytes[item.source]
-        return size

@@ -735,3 +735,4 @@ class OrderFrame(Record):
     # False: it has only a Hint, and does not show that its leader has a quorum.
     is_committed: bool = True
     pause_seconds: float = 0.0  # Real seconds for which the worker sends no deferred report.
+    join_window: int | None = None  # The most uncommitted BoxJoined and BoxLeft. None: no limit.

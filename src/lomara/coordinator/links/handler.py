@@ -135,12 +135,15 @@ async def _receive_frames(
     rights: GatewayRights | None,
     check_peer: Callable[[], None],
 ) -> None:
+    get_time = asyncio.get_running_loop().time
     async for message in socket:
         if message.type != WSMsgType.BINARY:
             return
+        arrival_time = get_time()
         await term.wait_for_worker_capacity(name, len(message.data))
         check_peer()
         frame = _frame_decoder.decode(message.data)
+        term.join_window.record_frame(frame, get_time() - arrival_time)
         term.deferred_bytes += min(max(0, frame.deferred_bytes), len(message.data))
         if rights:
             frame = rights.filter_frame(frame)

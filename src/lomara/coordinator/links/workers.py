@@ -29,6 +29,7 @@ class WorkerLink(FrameSender):
         interval: float,
         wall_time: float | None = None,
         pause_seconds: float = 0.0,
+        join_window: int | None = None,
     ) -> None:
         """Call after every commit. Orders within `interval` of a frame wait for a later call."""
         self.add_orders(orders)
@@ -41,7 +42,7 @@ class WorkerLink(FrameSender):
             frame = OrderFrame(
                 self.session, cluster_time, committed_sequence, self._orders, wall_time, interval
             )
-            frame.pause_seconds = pause_seconds
+            frame.pause_seconds, frame.join_window = pause_seconds, join_window
             self.send_frame(_encoder.encode(frame))
             self._orders = []
 

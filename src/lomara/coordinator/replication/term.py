@@ -14,6 +14,7 @@ from lomara.coordinator.links.sender import FrameSender
 from lomara.coordinator.links.workers import WorkerLink
 from lomara.coordinator.replication.admission import AdmissionQueue, Flow, Priority
 from lomara.coordinator.replication.deferral_pacing import DeferralPacer
+from lomara.coordinator.replication.join_window import JoinWindow
 from lomara.coordinator.replication.snapshots import SnapshotWriter
 from lomara.coordinator.replication.write_priority import WritePriority
 from lomara.coordinator.site_hours import ClockSchedule, list_clock_commands
@@ -79,6 +80,7 @@ class Term:
         self._admission = AdmissionQueue()
         self._batch_read_seconds = 0.0
         self._deferral_pacer = DeferralPacer()
+        self.join_window = JoinWindow()
         self.deferred_bytes = 0  # The sum of ReportFrame.deferred_bytes in the open batch.
         self._batch_bytes = 0  # Of the frames and requests that the open batch has admitted.
         self._batch_cpu_time = time.thread_time()
@@ -386,9 +388,10 @@ class Term:
         if pause_seconds:
             controller.expiry.record_pause(pause_seconds)
         interval = FRAME_INTERVAL_TOLERANCE * frame_interval
-        for link, committed_sequence, link_orders in deliveries:
+        window = self.join_window.finish_batch(len(deliveries))
+        for link, sequence, link_orders in deliveries:
             link.send_orders(
-                batch_time, committed_sequence, link_orders, interval, wall_time, pause_seconds
+                batch_time, sequence, link_orders, interval, wall_time, pause_seconds, window
             )
         for cell_link, frame in cell_frames:
             cell_link.send_frame(frame)
