@@ -10,7 +10,7 @@ cells, each leader and each mock process gets one. Times are real.
 One cell of `national`, as at full size:
 
     --workload national --fleet-scale 0.085 --time-scale 1 --cells 2 --small-root --failed-cell 1 \\
-    --centre 12 1 --unpinned
+    --centre 12 1 --sum-seconds 12 --unpinned
 
 At the default time scale, the fleet's demand limits 8 cells. `--time-scale 8` saturates them.
 """
@@ -353,6 +353,7 @@ def main():
         metavar="SECONDS",
         help="In place of the reconnection, further boxes join and leave as fast as they can.",
     )
+    parser.add_argument("--sum-seconds", type=float, default=0.5, help="A worker's hold of a sum.")
     parser.add_argument("--unpinned", action="store_true", help="No process gets its own core.")
     parser.add_argument("--time-scale", type=float, default=1.25)
     parser.add_argument("--gateways", action="store_true", help="Two gateways serve each site.")

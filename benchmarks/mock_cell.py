@@ -22,6 +22,7 @@ from lomara.protocol.gateways import get_gateway_node_name
 from lomara.protocol.link import WorkerInfo
 from lomara.runtime.concurrency import run_with_background
 from lomara.runtime.process import tune_process
+from lomara.simulation.virtual import worker as virtual_worker
 from lomara.testing.api_cluster import wait_until
 from lomara.testing.mocks import MemoryWorker
 from lomara.transport.server import BulkServer
@@ -61,6 +62,7 @@ class MockCell:
         self._flood_times = options.phase_times[0], options.phase_times[0] + options.join_flood
         self._failed_cell = options.failed_cell
         self._cell = cell
+        virtual_worker.SUM_SECONDS = options.sum_seconds
         self._sites = sites
         self._counters = counters
         self._fleet = MockFleet(workload, options.time_scale, sites)

@@ -20,9 +20,8 @@ from lomara.simulation.virtual import timeline, worker
 from lomara.simulation.virtual.boxes import VirtualFleet
 from lomara.verification import history
 
-# Workload seconds. Reports are spread as finely as a real worker's, and sums wait as long.
+# Workload seconds. Reports are spread as finely as a real worker's.
 timeline.TICK_SECONDS = 0.005
-worker.SUM_SECONDS = 0.5
 GATEWAY_SUM_SECONDS = 60.0
 NORM_SIGMA = 0.5  # Of the logarithm of an update's norm.
 FIRST_FLOOD_CONNECTION = 10**9
