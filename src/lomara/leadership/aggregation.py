@@ -32,6 +32,8 @@ PREAGGREGATION_INTERVAL_SECONDS = 2.0
 # Small sums are quick to add at the seal, and many to list. The requests cost more than the sums.
 SMALL_SUM_INTERVAL_SECONDS = 10.0
 DELAY_SECONDS_PER_SMALL_SUM = 0.015
+# Of one plan's preaggregations, beyond which the other jobs wait. A new leader finds all jobs due.
+MAX_LISTED_SUM_COUNT = 2000
 RETRY_DELAY_SECONDS = 0.2
 ORDER_TIMEOUT_SECONDS = 60.0
 
@@ -168,6 +170,7 @@ class AggregationDispatcher:
             self._inherited_job_names.clear()
         aggregation_counts: Counter[str] = Counter()  # Of those in progress, by worker.
         waiting: list[tuple[Job, Assignment]] = []
+        open_jobs: list[tuple[Job, Assignment]] = []
         for job in jobs.values():
             round_id = (job.sealed_round or job.open_round).id
             is_final = job.model_id is None or job.sealed_round is not None
@@ -179,15 +182,22 @@ class AggregationDispatcher:
             if state.time < assignment.start_time:
                 continue
             if not is_final:
-                if self.preparer.is_preparing(job.name):
-                    continue
-                if order := self._create_preaggregation(job, assignment):
-                    self._orders[assignment.worker].append(order)
+                if not self.preparer.is_preparing(job.name):
+                    open_jobs.append((job, assignment))
             elif assignment.final_round_id == round_id:
                 aggregation_counts[assignment.worker] += 1
             else:
                 waiting.append((job, assignment))
+        self._start_preaggregations(open_jobs)
         self._start_aggregations(waiting, aggregation_counts)
+
+    def _start_preaggregations(self, jobs: list[tuple[Job, Assignment]]) -> None:
+        sum_count = 0
+        for job, assignment in sorted(jobs, key=lambda item: item[1].next_preaggregation_time):
+            if order := self._create_preaggregation(job, assignment):
+                self._orders[assignment.worker].append(order)
+                if (sum_count := sum_count + len(order.inputs.sums)) >= MAX_LISTED_SUM_COUNT:
+                    return
 
     def _start_aggregations(
         self, waiting: list[tuple[Job, Assignment]], aggregation_counts: Counter[str]

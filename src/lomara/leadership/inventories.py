@@ -115,19 +115,26 @@ class InventoryMonitor:
     def request_inventories(self, workers_by_node: dict[str, list[str]]) -> None:
         self._expire_after_new_drain()
         state = self._state
-        for node, names in workers_by_node.items():
-            disk = self._disks[node]
-            is_unanswered = disk.inventory_time < disk.last_request_time
-            if disk.request_times[0] <= state.time or (
-                is_unanswered and self._is_older(disk.last_request_time, INVENTORY_TIMEOUT_SECONDS)
-            ):
-                digests = {x.id: x.digest for x in state.blobs.values() if node in x.copies}
-                # The first worker runs the scrub, which needs the digests.
-                self._context.orders[names[0]].append(ListBlobs(state.time, digests))
-                next_time = state.get_time_after(INVENTORY_INTERVAL_SECONDS)
-                disk.request_times = disk.request_times[1:] or [next_time]
-                disk.last_request_time = state.time
-                disk.unanswered_time = min(disk.unanswered_time, state.time)
+        digests = {x: dict[str, str]() for x in workers_by_node if self._is_request_due(x)}
+        for blob in state.blobs.values() if digests else ():
+            for node in blob.copies:
+                if node in digests:
+                    digests[node][blob.id] = blob.digest
+        for node, node_digests in digests.items():
+            # The first worker runs the scrub, which needs the digests.
+            worker_name, disk = workers_by_node[node][0], self._disks[node]
+            self._context.orders[worker_name].append(ListBlobs(state.time, node_digests))
+            next_time = state.get_time_after(INVENTORY_INTERVAL_SECONDS)
+            disk.request_times = disk.request_times[1:] or [next_time]
+            disk.last_request_time = state.time
+            disk.unanswered_time = min(disk.unanswered_time, state.time)
+
+    def _is_request_due(self, node: str) -> bool:
+        disk = self._disks[node]
+        is_unanswered = disk.inventory_time < disk.last_request_time
+        return disk.request_times[0] <= self._state.time or (
+            is_unanswered and self._is_older(disk.last_request_time, INVENTORY_TIMEOUT_SECONDS)
+        )
 
     def compare_inventory(self, node: str, inventory: Inventory) -> ReconcileCopies | None:
         """Delete the node's orphans, and return the command that drops its missing copies."""

@@ -48,6 +48,8 @@ BATCH_BYTES = 512 * 1024
 PLAN_STEP_SECONDS = 0.02
 PLAN_PAUSE_SECONDS = 0.001
 SHORT_STEP_SECONDS = 0.004  # While writes have priority.
+# Real seconds for which most links may wait at the end of each batch, before grants yield to them.
+MAX_BACKLOG_SECONDS = 0.5
 MAX_STEPS_PER_APPEND = 6  # Bounds the size of the next batch.
 # Commits vary in duration, and one that is slightly early must not postpone a frame to the next.
 FRAME_INTERVAL_TOLERANCE = 0.75
@@ -86,6 +88,7 @@ class Term:
         self._batch_cpu_time = time.thread_time()
         self._batch_plan_seconds = 0.0  # The CPU time of the open batch's planning steps.
         self._batch_interval = 0.0  # Real seconds between paced batches, or 0.
+        self._no_backlog_time = asyncio.get_running_loop().time()
         self._failure: Exception | None = None
         self._clock_schedule = ClockSchedule()
         self.links: dict[str, WorkerLink] = {}
@@ -310,8 +313,14 @@ class Term:
         return PLAN_STEP_SECONDS if self._write_priority.is_active else PLAN_PAUSE_SECONDS
 
     def _balance_planning(self) -> None:
-        """Grant for as long as this batch's reports took. A burst of sums would idle the fleet."""
-        if self._write_priority.is_active:
+        """Grant for as long as this batch's reports took. A burst of sums would idle the fleet.
+
+        In a lasting backlog, further grants would only make the receipts wait instead of the slots.
+        """
+        now = asyncio.get_running_loop().time()
+        if 2 * len(self._controller.sessions.queued_workers) <= len(self.links):
+            self._no_backlog_time = now
+        if self._write_priority.is_active or now > self._no_backlog_time + MAX_BACKLOG_SECONDS:
             return
         report_seconds = min(time.thread_time() - self._batch_cpu_time, BATCH_CPU_SECONDS)
         while self._controller.has_more_grants and self._batch_plan_seconds < report_seconds:
