@@ -12,14 +12,17 @@ from msgspec.structs import replace
 
 from lomara.aggregation.blocks import SUM_METADATA, check_format_version, map_ranges
 from lomara.aggregation.residuals import (
-    RESIDUAL_PREFIX,
+    STATE_PREFIXES,
     RoundingState,
     compute_stable_bits,
-    get_state_type,
+    describe_state,
+    get_sample_indices,
     measure_feedback,
+    measure_largest_magnitude,
     view_rounding_state,
 )
 from lomara.aggregation.rounding import (
+    RoundedTensor,
     Rounding,
     round_model,
     select_rounded_tensors,
@@ -52,6 +55,8 @@ from lomara.protocol.tensors.norms import (
 )
 
 _STATE_METADATA = {"format": "lomara-optimizer-state", "format_version": "1"}
+# With packs_residuals. A reader of version 1 would ignore them.
+_PACKED_STATE_METADATA = {**_STATE_METADATA, "format_version": "2"}
 _DEFAULT_LEARNING_RATES = {"fedavg": 1.0, "fedavgm": 1.0, "fedadam": 0.01}
 _PLAIN_AVERAGE = OptimizerSpec()
 # A bound on the float32 rounding error of a mean of deltas, relative to the value that they cancel.
@@ -82,8 +87,10 @@ class _TensorStep(NamedTuple):
     is_variance: bool
     may_be_variance: bool
     min_mask_magnitude: float
-    residual: Array | None  # What the rounding of `current` dropped.
-    output_change: Array | None  # Receives the exact change of a tensor that will be rounded.
+    previous_state: RoundingState | None  # Its residual is what the rounding of `current` dropped.
+    # Receives the exact change of a tensor that will be rounded, which leaves `output` undefined.
+    output_change: Array | None
+    max_differences: list[float]  # Receives each such block's largest difference from `current`.
 
 
 def aggregate_round(
@@ -103,6 +110,7 @@ def aggregate_round(
     add_noise: _Noise | None = None,
     patch_bits: float | None = None,
     has_keyframe: bool = False,
+    packs_residuals: bool = False,
     mean_staleness: float = 0.0,
     work_scale: float = 1.0,
     allocate: Callable[[int], memoryview] = allocate_buffer,
@@ -119,6 +127,7 @@ def aggregate_round(
     rounded to `model` plus a patch of about that many bits for each parameter. work_scale
     multiplies the mean delta of every tensor but the integers and the statistics.
     With has_keyframe, the patch applies to the keyframe of `model`, and has further bits for it.
+    With packs_residuals, the next state has the residuals of large tensors in 16 bits.
     """
     if not 0 < total_weight < math.inf:
         raise ValueError(f"{total_weight=} must be positive and finite")
@@ -157,7 +166,7 @@ def aggregate_round(
         ]
         rounded_names = select_rounded_tensors(layout, parameter_names)
     state_layout = _create_state_layout(
-        layout, optimizers, optimizer, history, statistic_names, rounded_names
+        layout, optimizers, optimizer, history, statistic_names, rounded_names, packs_residuals
     )
     output_state = allocate_file(state_layout, allocate) if state_layout.tensors else None
     stored = _view_state(optimizer_state, optimizer)
@@ -167,21 +176,18 @@ def aggregate_round(
         history.write_rows(output_state)
 
     blocks: list[tuple[_TensorStep, slice]] = []
-    previous_states: dict[str, RoundingState | None] = {}
-    rounding_states: dict[str, RoundingState] = {}
+    rounded_steps: dict[str, tuple[_TensorStep, RoundingState]] = {}
     for name, entry in layout.tensors.items():
         state_name = project_name(name, members, optimizer_members or members)
-        previous = view_rounding_state(stored.get(RESIDUAL_PREFIX + state_name), entry)
-        if state := view_rounding_state(output_stored.get(RESIDUAL_PREFIX + name), entry):
-            previous_states[name], rounding_states[name] = previous, state
+        state = view_rounding_state(output_stored, name, entry)
         moment_names = _get_moment_names(optimizers[name])
         variance_patterns = rules[name].variance_tensors + VARIANCE_TENSORS
-        current = view_components(model, entry)
+        current, tensor_output = view_components(model, entry), view_components(output, entry)
         step = _TensorStep(
             current=current,
             total=view_components(total, total_layout.tensors[name]),
             total_weight=rules[name].total_weight,
-            output=view_components(output, entry),
+            output=tensor_output,
             moments=[stored.get(f"{moment}/{state_name}") for moment in moment_names],
             output_moments=[output_stored[f"{moment}/{name}"] for moment in moment_names],
             optimizer=optimizers[name],
@@ -189,27 +195,56 @@ def aggregate_round(
             is_variance=matches_any(parse_job_name(name, members)[1], variance_patterns),
             may_be_variance=has_unknown_variances and len(entry.shape) == 1,
             min_mask_magnitude=choose_min_mask_magnitude(current) if optimizers[name] else math.inf,
-            residual=previous.residual if previous else None,
-            output_change=state.residual if state else None,
+            previous_state=view_rounding_state(stored, state_name, entry),
+            output_change=_choose_change_buffer(tensor_output, state) if state else None,
+            max_differences=[],
         )
+        if state:
+            rounded_steps[name] = (step, state)
         starts = range(0, step.current.size, BLOCK_SIZE)
         blocks.extend((step, slice(start, start + BLOCK_SIZE)) for start in starts)
     squares = map_ranges(partial(_aggregate_blocks, add_noise), blocks, thread_count)
     model_norm = math.sqrt(min(sum(squares), sys.float_info.max))
     base_versions = statistics.kept_versions if statistics and statistic_names else None
     rounding = None
-    if patch_bits is not None and rounding_states:
-        min_bits = {}
-        for name, state in rounding_states.items():
-            fraction = measure_feedback(previous_states[name], state)
+    if patch_bits is not None and rounded_steps:
+        keyframe_steps = choose_keyframe_steps(model, statistic_names) if has_keyframe else {}
+        tensors = {}
+        for name, (step, state) in rounded_steps.items():
+            assert step.output_change is not None
+            sample = step.output_change[get_sample_indices(step.current.size)]
+            fraction = measure_feedback(step.previous_state, state, sample)
             own_staleness = rules[name].mean_staleness
             staleness = mean_staleness if own_staleness is None else own_staleness
-            min_bits[name] = compute_stable_bits(fraction, optimizer, staleness)
-        keyframe_steps = choose_keyframe_steps(model, statistic_names) if has_keyframe else {}
-        rounding = round_model(
-            model, output, rounding_states, patch_bits, min_bits, keyframe_steps, thread_count
-        )
+            tensors[name] = RoundedTensor(
+                dtype=layout.tensors[name].dtype,
+                current=step.current,
+                change=step.output_change,
+                output=step.output,
+                state=state,
+                add_change=partial(_compute_exact_values, step),
+                max_difference=float(np.max(step.max_differences)),
+                min_bits=compute_stable_bits(fraction, optimizer, staleness),
+                keyframe_step=keyframe_steps.get(name),
+            )
+        rounding = round_model(model, output, tensors, patch_bits, keyframe_steps, thread_count)
     return AggregationResult(output, model_norm, output_state, base_versions, rounding)
+
+
+def _choose_change_buffer(output: Array, state: RoundingState) -> Array:
+    """Reuse an output of the change's dtype, which is that of the drift."""
+    for array in (output, state.residual):
+        if array.dtype == state.drift.dtype:
+            return array
+    return np.empty(output.size, state.drift.dtype)
+
+
+def _compute_exact_values(step: _TensorStep, current: Array, change: Array) -> Array:
+    output = np.empty_like(current)
+    _add_saturating(
+        current, change if change.dtype == output.dtype else change.copy(), output, step
+    )
+    return output
 
 
 def _get_moment_names(optimizer: OptimizerSpec | None) -> tuple[str, ...]:
@@ -223,6 +258,7 @@ def _create_state_layout(
     history: BaseHistory | None,
     statistic_names: Sequence[str],
     rounded_names: Set[str],
+    packs_residuals: bool,
 ) -> Layout:
     types = {
         f"{moment}/{name}": TensorType(get_sum_dtype(entry.dtype), entry.shape)
@@ -230,9 +266,10 @@ def _create_state_layout(
         for moment in _get_moment_names(optimizers[name])
     }
     for name in rounded_names:
-        types[RESIDUAL_PREFIX + name] = get_state_type(model_layout.tensors[name])
+        types |= describe_state(name, model_layout.tensors[name], packs_residuals)
     row_types, row_metadata = history.describe_rows(statistic_names) if history else ({}, {})
-    metadata = {**_STATE_METADATA, **row_metadata, "optimizer": optimizer.name}
+    format_metadata = _PACKED_STATE_METADATA if packs_residuals else _STATE_METADATA
+    metadata = {**format_metadata, **row_metadata, "optimizer": optimizer.name}
     return create_layout(types | row_types, metadata)
 
 
@@ -241,12 +278,13 @@ def _view_state(state: Buffer | None, optimizer: OptimizerSpec) -> dict[str, Arr
     if state is None:
         return {}
     layout = parse_layout(state)
-    check_format_version(layout, _STATE_METADATA)
+    if not _PACKED_STATE_METADATA.items() <= layout.metadata.items():
+        check_format_version(layout, _STATE_METADATA)
     has_own_moments = layout.metadata.get("optimizer") == optimizer.name
     return {
         name: view_components(state, entry)
         for name, entry in layout.tensors.items()
-        if has_own_moments or name.startswith(RESIDUAL_PREFIX)
+        if has_own_moments or name.startswith(STATE_PREFIXES)
     }
 
 
@@ -266,11 +304,15 @@ def _aggregate_blocks(
             if add_noise:
                 total = add_noise(total)
             start, change = _compute_terms(step, step.optimizer, total, indices)
-            if step.residual is not None and step.bases is None:
-                change += step.residual[indices]
+            if step.previous_state is not None and step.bases is None:
+                change += step.previous_state.read_block(indices)
             if step.output_change is not None:
                 step.output_change[indices] = change
+                output = np.empty_like(current)
             block_squares = _add_saturating(start, change, output, step)
+            if step.output_change is not None:
+                np.subtract(output, current, out=change, dtype=change.dtype)
+                step.max_differences.append(measure_largest_magnitude(change))
             if block_squares >= step.min_mask_magnitude**2:
                 block_squares = sum_unmasked_squares(output, current, step.min_mask_magnitude)
             squares += block_squares

@@ -5,7 +5,7 @@ change, so errors do not add up. docs/aggregation.md has the formulas.
 """
 
 import math
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from functools import partial
 from itertools import cycle
 from typing import NamedTuple
@@ -14,14 +14,12 @@ import msgspec
 import numpy as np
 
 from lomara.aggregation.blocks import map_ranges
-from lomara.aggregation.residuals import RoundingState, get_sample_indices
+from lomara.aggregation.residuals import RoundingState, copy_signs, get_sample_indices
 from lomara.protocol.api import VersionRounding
 from lomara.protocol.patches import ROUNDING_THRESHOLD
 from lomara.protocol.tasks import Member
-from lomara.protocol.tensors import DTYPES, Array, Buffer, Layout, TensorEntry, parse_layout
-from lomara.protocol.tensors.dtypes import get_sum_dtype
+from lomara.protocol.tensors import Array, Buffer, Layout, TensorEntry, parse_layout
 from lomara.protocol.tensors.keyframes import round_to_keyframe
-from lomara.protocol.tensors.layout import view_components
 from lomara.protocol.tensors.levels import CHUNK_SIZE, MAX_LEVEL, encode_levels
 from lomara.protocol.tensors.members import select_member_tensors
 from lomara.protocol.tensors.patches import (
@@ -50,14 +48,21 @@ class Rounding(NamedTuple):
     keyframe_steps: dict[str, float]  # Of each tensor that the base's keyframe rounds, if any.
 
 
-class _RoundedTensor(NamedTuple):
-    """Flat views. At first `output` has the exact values, and state.residual the exact change."""
+class RoundedTensor(NamedTuple):
+    """Flat views of a tensor whose exact change is known, and whose output is not yet written."""
 
     dtype: str
     current: Array
+    change: Array  # With the previous residual. It may share its memory with an output.
     output: Array
     state: RoundingState
+    add_change: Callable[[Array, Array], Array]  # Returns the exact values, in their dtype.
+    max_difference: float  # The largest magnitude of the exact values minus `current`.
+    min_bits: float
     keyframe_step: float | None
+
+    def compute_exact_values(self, indices: slice) -> Array:
+        return self.add_change(self.current[indices], self.change[indices])
 
     def compute_base(self, indices: slice) -> Array:
         """Return the values to which the patch applies."""
@@ -65,11 +70,9 @@ class _RoundedTensor(NamedTuple):
             return self.current[indices]
         return round_to_keyframe(self.current[indices], self.keyframe_step, self.dtype)
 
-    def compute_difference(self, indices: slice, base: Array | None = None) -> Array:
-        """Subtract `base`, or else `current`. A change that the dtype cannot hold takes no bits."""
-        work_dtype = DTYPES[get_sum_dtype(self.dtype)]
-        start = self.current[indices] if base is None else base
-        difference: Array = np.subtract(self.output[indices], start, dtype=work_dtype)
+    def subtract(self, values: Array, start: Array) -> Array:
+        """Both have the tensor's dtype, so a change that it cannot hold takes no bits."""
+        difference: Array = np.subtract(values, start, dtype=self.change.dtype)
         return difference
 
     def list_blocks(self) -> list[slice]:
@@ -94,29 +97,23 @@ def select_rounded_tensors(layout: Layout, parameter_names: Sequence[str]) -> se
 def round_model(
     model: Buffer,
     output: Buffer,
-    states: Mapping[str, RoundingState],
+    tensors: Mapping[str, RoundedTensor],
     bits_per_parameter: float,
-    min_bits: Mapping[str, float],
     keyframe_steps: Mapping[str, float],
     thread_count: int,
 ) -> Rounding:
-    """Round the tensors of `output` that have `states` and min_bits, and update their residuals."""
+    """Write `tensors` and their residuals. `output` already has the other tensors."""
     layout = parse_layout(model)
     records: dict[str, list[Buffer]] = {}
-    tensors = {}
     for name, entry in layout.tensors.items():
-        if name in states:
-            current, exact = view_components(model, entry), view_components(output, entry)
-            keyframe_step = keyframe_steps.get(name)
-            tensors[name] = _RoundedTensor(entry.dtype, current, exact, states[name], keyframe_step)
-        else:
+        if name not in tensors:
             records[name] = _encode_exact_record(model, output, entry, name in keyframe_steps)
     exact_bytes = sum(len(part) for record in records.values() for part in record)
     exact_bits = 8 * exact_bytes / sum(tensor.current.size for tensor in tensors.values())
     bits = bits_per_parameter - min(exact_bits, _MAX_EXACT_FRACTION * bits_per_parameter)
 
     with np.errstate(all="ignore"):
-        steps = {x: _choose_step(tensor, max(bits, min_bits[x])) for x, tensor in tensors.items()}
+        steps = {name: _choose_step(x, max(bits, x.min_bits)) for name, x in tensors.items()}
     blocks = [(name, indices) for name in tensors for indices in tensors[name].list_blocks()]
     ranges = map_ranges(partial(_round_blocks, tensors, steps), blocks, thread_count)
     for name, step in steps.items():
@@ -158,20 +155,21 @@ def _encode_exact_record(
     return [bytes([RecordKind.EXACT]), values]
 
 
-def _choose_step(tensor: _RoundedTensor, bits: float) -> float:
+def _choose_step(tensor: RoundedTensor, bits: float) -> float:
     """Return the least step at which the levels have an entropy of `bits`, or 0 to keep it exact.
 
     The largest change always gets a level, so a tensor of equal magnitudes cannot starve.
     """
-    high = max(float(np.abs(tensor.compute_difference(x)).max()) for x in tensor.list_blocks())
-    work_dtype = DTYPES[get_sum_dtype(tensor.dtype)]
+    high, work_dtype = tensor.max_difference, tensor.change.dtype
     if not 0 < high < math.inf:
         return 0.0
     low = max(high * _MIN_RELATIVE_STEP, float(np.finfo(work_dtype).tiny))
     # A keyframe's error is at most half of its step, and the levels must also cover that.
     low = max(low, (tensor.keyframe_step or 0.0) / (MAX_LEVEL / 2))
     high = min(max(high * _MAX_RELATIVE_STEP, low), float(np.finfo(work_dtype).max))
-    sample = tensor.compute_difference(get_sample_indices(tensor.current.size)).astype(np.float64)
+    indices = get_sample_indices(tensor.current.size)
+    sample = tensor.subtract(tensor.compute_exact_values(indices), tensor.current[indices])
+    sample = sample.astype(np.float64)
     for _ in range(_STEP_SEARCH_COUNT):
         step = math.sqrt(low) * math.sqrt(high)
         if _measure_entropy(_compute_levels(sample, step)) > bits:
@@ -183,7 +181,7 @@ def _choose_step(tensor: _RoundedTensor, bits: float) -> float:
 
 def _compute_levels(difference: Array, step: float) -> Array:
     levels: Array = difference / difference.dtype.type(step)
-    levels += np.copysign(difference.dtype.type(1 - ROUNDING_THRESHOLD), levels)
+    levels += copy_signs(difference.dtype.type(1 - ROUNDING_THRESHOLD), levels)
     return levels.astype(np.int32)  # It truncates toward zero.
 
 
@@ -194,7 +192,7 @@ def _measure_entropy(levels: Array) -> float:
 
 
 def _round_blocks(
-    tensors: Mapping[str, _RoundedTensor],
+    tensors: Mapping[str, RoundedTensor],
     steps: Mapping[str, float],
     blocks: Sequence[tuple[str, slice]],
 ) -> list[tuple[str, bytes]]:
@@ -203,13 +201,14 @@ def _round_blocks(
     with np.errstate(all="ignore"):
         for name, indices in blocks:
             tensor, step = tensors[name], steps[name]
+            values = tensor.compute_exact_values(indices)
             if step:
                 base = tensor.compute_base(indices)
-                levels = _compute_levels(tensor.compute_difference(indices, base), step)
-                tensor.output[indices] = add_levels(base, levels, step, tensor.dtype)
+                levels = _compute_levels(tensor.subtract(values, base), step)
+                values = add_levels(base, levels, step, tensor.dtype)
                 coded_blocks.append((name, encode_levels(levels)))
-            residual = tensor.state.residual[indices]
-            residual -= tensor.compute_difference(indices)
-            if not np.isfinite(residual).all():  # The model has saturated at its dtype's range.
-                residual[~np.isfinite(residual)] = 0
+            residual = tensor.subtract(values, tensor.current[indices])
+            np.subtract(tensor.change[indices], residual, out=residual)
+            tensor.state.write_block(indices, residual)
+            tensor.output[indices] = values
     return coded_blocks

@@ -135,15 +135,20 @@ def _encode_sparse_levels(levels: Array) -> tuple[bytes, Array]:
     values = levels[indices]
     if not values.size:
         return b"", values
-    skips, gaps = np.divmod(np.diff(indices, prepend=-1) - 1, _GAP_COUNT)
+    gaps = np.diff(indices, prepend=-1)
+    gaps -= 1
+    skip_indices = np.flatnonzero(gaps >= _GAP_COUNT)
+    skips, gaps[skip_indices] = np.divmod(gaps[skip_indices], _GAP_COUNT)
     is_extra = np.abs(values) > 1
-    kinds = np.where(is_extra, _EXTRA, np.where(values > 0, _PLUS_ONE, _MINUS_ONE))
-    # The codes of a value are any number of the longest skip, one other skip, and its own.
-    ends = np.cumsum(1 - (-skips // _SKIP_CODE_COUNT))
-    codes = np.full(ends[-1], 255, np.uint8)
-    codes[ends - 1] = 3 * gaps + kinds
-    has_skip = skips > 0
-    codes[ends[has_skip] - 2] = _FIRST_SKIP_CODE + (skips[has_skip] - 1) % _SKIP_CODE_COUNT
+    codes = 3 * gaps.astype(np.uint8)
+    # The larger kind applies, and _PLUS_ONE is zero.
+    codes += np.maximum(is_extra * np.uint8(_EXTRA), (values < 0) * np.uint8(_MINUS_ONE))
+    if skips.size:
+        # The codes of a value are any number of the longest skip, one other skip, and its own.
+        counts = -(-skips // _SKIP_CODE_COUNT)
+        skip_codes = np.full(counts.sum(), 255, np.uint8)
+        skip_codes[np.cumsum(counts) - 1] = _FIRST_SKIP_CODE + (skips - 1) % _SKIP_CODE_COUNT
+        codes = np.insert(codes, np.repeat(skip_indices, counts), skip_codes)
     return codes.tobytes(), values[is_extra]
 
 
