@@ -82,7 +82,7 @@ def test_stateful_optimizer_follows_its_recurrence_through_stored_state(name):
 def test_optimizer_state_of_a_later_format_version_is_refused():
     trained = [{"w": np.ones(1)}]
     model, _, state, *_ = run_round(serialize_tensors(trained[0]), trained, (1,), OPTIMIZERS[1])
-    later = bytes(state).replace(b'"format_version":"1"', b'"format_version":"2"')
+    later = bytes(state).replace(b'"format_version":"1"', b'"format_version":"3"')
     with pytest.raises(LomaraError, match="format"):
         run_round(model, trained, (1,), OPTIMIZERS[1], later)
 

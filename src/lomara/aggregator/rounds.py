@@ -43,12 +43,15 @@ from lomara.protocol.tensors.normalization import list_statistic_names
 from lomara.protocol.tensors.quantizer import measure_quantized_size
 from lomara.protocol.values import Blob, FileInfo
 from lomara.runtime.concurrency import ByteLimiter
+from lomara.storage.peers import BlobPatch
 from lomara.transport.messages import PrefetchModel
 
 logger = logging.getLogger(__name__)
 
 # An aggregation that takes more real seconds is logged.
 SLOW_AGGREGATION_SECONDS = 1.0
+# A holder builds a model from its patch only if that saves this many bytes, and half of them all.
+MIN_PATCH_SAVING_BYTES = 10**6
 # Real seconds from a link's opening, or from the result, in which a leader may repeat its order.
 RESULT_LIFETIME_SECONDS = 30.0
 
@@ -103,6 +106,14 @@ def _estimate_memory(order: AggregateRound) -> int:
 def _create_manifests(order: AggregateRound, rounding: Rounding | None) -> list[bytes]:
     manifests = encode_manifests(order)
     return add_rounding(manifests, order.inputs.members, rounding) if rounding else manifests
+
+
+def _choose_patch(base: Blob | None, patch: bytes | None) -> BlobPatch | None:
+    """Return what a holder of `base` gets instead of the next model, if anything."""
+    if base is None or patch is None:
+        return None
+    is_cheaper = base.size - len(patch) >= max(len(patch), MIN_PATCH_SAVING_BYTES)
+    return BlobPatch(base, memoryview(patch)) if is_cheaper else None
 
 
 class RoundAggregator:
@@ -336,6 +347,7 @@ class RoundAggregator:
             add_noise=partial(add_gaussian_noise, deviation=deviation) if deviation else None,
             patch_bits=order.patch_bits,
             has_keyframe=order.has_keyframe,
+            packs_residuals=order.packs_residuals,
             mean_staleness=order.mean_staleness,
             work_scale=order.work_scale,
             allocate=context.buffers.allocate,
@@ -360,7 +372,7 @@ class RoundAggregator:
             partial(_create_manifests, order, result.rounding),
         )
         model, manifest, next_state, patch_blob = await asyncio.gather(
-            self._store(next_model, inputs.job),
+            self._store(next_model, inputs.job, patch=_choose_patch(order.patch_base, patch)),
             self._store(manifests[0], inputs.job),
             self._store_if_present(result.optimizer_state, inputs.job),
             self._store_if_present(patch, inputs.job),
@@ -430,8 +442,14 @@ class RoundAggregator:
     async def _store_if_present(self, data: Buffer | None, job_name: str) -> Blob | None:
         return None if data is None else await self._store(data, job_name)
 
-    async def _store(self, data: Buffer, job_name: str, is_urgent: bool = True) -> Blob:
+    async def _store(
+        self, data: Buffer, job_name: str, is_urgent: bool = True, patch: BlobPatch | None = None
+    ) -> Blob:
         context = self._context
         return await context.blobs.store(
-            memoryview(data), context.link.get_cluster_time(), job_name, is_urgent=is_urgent
+            memoryview(data),
+            context.link.get_cluster_time(),
+            job_name,
+            is_urgent=is_urgent,
+            patch=patch,
         )

@@ -102,6 +102,16 @@ def accepts_exact_statistics(state: ClusterState) -> bool:
     return _has_version_5(state)
 
 
+def copies_versions_as_patches(state: ClusterState) -> bool:
+    """Whether a reducer may send PutPatchedBlob."""
+    return _has_version_5(state)
+
+
+def packs_residuals(state: ClusterState) -> bool:
+    """Whether an optimizer state may have residuals in 16 bits."""
+    return _has_version_5(state)
+
+
 def drops_keyframe_on_failure(state: ClusterState) -> bool:
     """Whether a job drops its keyframe after a lease of it has failed."""
     return _has_version_5(state)

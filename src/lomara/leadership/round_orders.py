@@ -6,7 +6,11 @@ import msgspec
 from msgspec.structs import replace
 
 from lomara.core.blobs import get_blob
-from lomara.core.compatibility import delegates_manifests
+from lomara.core.compatibility import (
+    copies_versions_as_patches,
+    delegates_manifests,
+    packs_residuals,
+)
 from lomara.core.jobs.keyframes import needs_keyframe
 from lomara.core.jobs.members import create_head_rules, find_head_patterns, get_optimizer
 from lomara.core.jobs.patches import plan_patch_bits
@@ -89,6 +93,9 @@ def create_aggregation(
         tensor_orders=list_tensor_orders(state.tasks[name].spec for name in job.tasks),
         member_table=None if weights.matrix is None else pack_matrix(job.tasks, weights.matrix),
     )
+    if patch_bits and job.leased_model_id and copies_versions_as_patches(state):
+        order.patch_base = get_blob(state, job.leased_model_id)
+    order.packs_residuals = bool(patch_bits) and packs_residuals(state)
     if order.member_table and not delegates_manifests(state):
         order.manifest, *other_manifests = encode_manifests(order)
         order.other_manifests, order.member_table = tuple(other_manifests), None

@@ -605,6 +605,9 @@ class AggregateRound(Tagged, tag="MergeRound"):
     has_keyframe: bool = False  # The patch applies to the keyframe of inputs.model.
     digest: str = ""  # Of the other fields, if the round has a PrepareRound.
     member_table: MemberTable | None = None  # The worker derives each member's manifest from it.
+    # The model to which the patch applies. None: some worker may not accept PutPatchedBlob.
+    patch_base: Blob | None = None
+    packs_residuals: bool = False  # Every worker reads an optimizer state of format 2.
 
 
 class PrepareRound(Tagged):

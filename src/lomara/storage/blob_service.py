@@ -5,7 +5,9 @@ from contextlib import AsyncExitStack
 
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.tensors import compute_digest, create_hasher
+from lomara.protocol.tensors.keyframes import write_chain_result
 from lomara.protocol.values import Blob
+from lomara.runtime.concurrency import ByteLimiter
 from lomara.storage.buffers import BufferPool
 from lomara.storage.copy_limiter import CopyLimiter
 from lomara.storage.incoming_copy import IncomingCopy
@@ -18,6 +20,7 @@ from lomara.transport.messages import (
     Body,
     Continue,
     PutBlob,
+    PutPatchedBlob,
     PutStripe,
     PutStripedBlob,
     Received,
@@ -31,7 +34,7 @@ MAX_BLOB_BYTES = 32 * 2**30
 
 
 class BlobService:
-    """receive_bytes bounds the plain copies being received, and again the striped ones."""
+    """receive_bytes bounds the plain copies being received, the striped and the patched ones."""
 
     def __init__(self, blobs: NodeBlobs, buffers: BufferPool, receive_bytes: int) -> None:
         self._blobs = blobs
@@ -39,6 +42,7 @@ class BlobService:
         self._limiter = CopyLimiter(receive_bytes)
         # A version waits for a striped copy, so that does not wait for the copies of sums.
         self._striped_limiter = CopyLimiter(receive_bytes)
+        self._patch_limiter = ByteLimiter(receive_bytes)
         self._striped_copies: dict[str, tuple[IncomingCopy, int]] = {}  # With sizes, by blob ID.
 
     async def handle_request(
@@ -69,31 +73,46 @@ class BlobService:
 
     async def _receive_copy(self, connection: Connection, request: PutBlob, sender: str) -> None:
         blob = Blob(request.id, request.digest, request.size, [])
-        limiter = self._striped_limiter if isinstance(request, PutStripedBlob) else self._limiter
+        limiter = self._limiter if type(request) is PutBlob else self._striped_limiter
+        size = request.patch_size if isinstance(request, PutPatchedBlob) else blob.size
+        if size > blob.size:
+            raise LomaraError("invalid", f"a patch of {size} bytes exceeds {blob.size=}")
         copy, hasher = self._blobs.create_incoming_copy(), create_hasher()
         async with AsyncExitStack() as stack:
             with send_pending_frames(connection):
-                await limiter.reserve(stack, sender, blob.size, copy.spill)
-            copy.data = self._buffers.allocate(blob.size)
+                await limiter.reserve(stack, sender, size, copy.spill)
+            copy.data = self._buffers.allocate(size)
             connection.send_header(Continue(0))
             # A paused sender must not hold the memory that other copies wait for.
             with connection.stream.override_timeout(self._blobs.peers.client.timeout_seconds):
                 if isinstance(request, PutStripedBlob):
                     await self._wait_for_stripes(connection, blob, copy)
                 else:
-                    await copy.receive_range(connection, 0, blob.size, hasher.update)
+                    await copy.receive_range(connection, 0, size, hasher.update)
             copy.is_complete = True
             with send_pending_frames(connection):
                 if (data := copy.data) is None:
-                    await limiter.reserve_for_loading(stack, blob.size)
-                    data = self._buffers.allocate(blob.size)
+                    await limiter.reserve_for_loading(stack, size)
+                    data = self._buffers.allocate(size)
                     await copy.load(data)
-                if isinstance(request, PutStripedBlob) or copy.was_interrupted:
+                if isinstance(request, PutPatchedBlob):
+                    await stack.enter_async_context(self._patch_limiter.reserve(2 * blob.size))
+                    data = await self._apply_patch(blob, request.base, data)
+                elif isinstance(request, PutStripedBlob) or copy.was_interrupted:
                     check_digest(blob, await asyncio.to_thread(compute_digest, data))
                 else:
                     check_digest(blob, hasher.hexdigest())
                 await self._blobs.write_copy(blob, data)
         connection.send_header(Stored())
+
+    async def _apply_patch(self, blob: Blob, base: Blob, patch: memoryview) -> memoryview:
+        """Return the checked bytes of `blob`."""
+        model = await self._blobs.load_local(base)
+        if len(model) != blob.size:
+            raise LomaraError("corrupt", f"blob {base.id} has {len(model)} bytes, not {blob.size}")
+        data = self._buffers.allocate(blob.size)
+        check_digest(blob, await asyncio.to_thread(write_chain_result, model, [patch], data))
+        return data
 
     async def _wait_for_stripes(
         self, connection: Connection, blob: Blob, copy: IncomingCopy

@@ -37,7 +37,13 @@ from lomara.storage.disk_threads import DiskThreads
 from lomara.storage.health import SLOW_STEP_SECONDS, FailureDetector, SlownessDetector
 from lomara.storage.incoming_copy import IncomingCopy
 from lomara.storage.memory_cache import MemoryCache
-from lomara.storage.peers import BlobPeers, create_blob, get_response_timeout, get_transfer_timeout
+from lomara.storage.peers import (
+    BlobPatch,
+    BlobPeers,
+    create_blob,
+    get_response_timeout,
+    get_transfer_timeout,
+)
 from lomara.storage.shared_cache import SharedCache
 from lomara.storage.write_monitor import WriteMonitor
 
@@ -197,6 +203,7 @@ class NodeBlobs:
         *,
         is_urgent: bool = False,
         blob: Blob | None = None,
+        patch: BlobPatch | None = None,
     ) -> Blob:
         """Fsync `data`, which must never change again, on f+1 nodes; or raise "unavailable".
 
@@ -205,7 +212,7 @@ class NodeBlobs:
         max_seconds, start_time = get_transfer_timeout(len(data)), time.monotonic()
         try:
             with self.hold_horizon(cluster_time), self._slowness.track_operation(max_seconds):
-                blob = await self._store_copies(data, cluster_time, key, is_urgent, blob)
+                blob = await self._store_copies(data, cluster_time, key, is_urgent, blob, patch)
         except LomaraError as error:
             self._record_store_failure(error)
             raise
@@ -222,6 +229,7 @@ class NodeBlobs:
         key: str,
         is_urgent: bool = False,
         blob: Blob | None = None,
+        patch: BlobPatch | None = None,
     ) -> Blob:
         blob = blob or await describe_blob(data, cluster_time)
         directory = self._get_directory()
@@ -238,6 +246,7 @@ class NodeBlobs:
             zones=directory.zones,
             excluded_nodes=directory.excluded_nodes,
             list_workers=self._list_workers,
+            patch=patch,
         )
 
     def _select_workers(self) -> tuple[list[WorkerInfo], list[WorkerInfo]]:

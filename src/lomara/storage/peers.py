@@ -1,6 +1,7 @@
 """Storing a blob on f+1 nodes and fetching it from any, around slow, full and dead workers."""
 
 import asyncio
+import logging
 import math
 import random
 import secrets
@@ -8,7 +9,7 @@ import time
 from collections import Counter
 from collections.abc import Awaitable, Callable, Collection, Coroutine, Mapping, Sequence
 from functools import partial
-from typing import Any
+from typing import Any, NamedTuple
 
 from msgspec.structs import replace
 
@@ -22,6 +23,8 @@ from lomara.protocol.values import Blob, create_blob_id
 from lomara.storage.copy_plan import CopyPlan
 from lomara.transport.connection import Connection
 from lomara.transport.node_client import NodeTransferClient
+
+logger = logging.getLogger(__name__)
 
 # Real seconds.
 PENALTY_SECONDS = 5.0
@@ -48,6 +51,13 @@ _TIMER_RESOLUTION_SECONDS = 0.1  # The event loop's clock can lag by an iteratio
 
 LocalWriter = Callable[[Blob, memoryview], Awaitable[None]]
 WorkerLister = Callable[[], Awaitable[Collection[WorkerInfo]]]
+
+
+class BlobPatch(NamedTuple):
+    """A version patch that turns `base` into the blob being stored."""
+
+    base: Blob
+    data: memoryview
 
 
 def create_blob(cluster_time: float, digest: str, size: int) -> Blob:
@@ -183,15 +193,19 @@ class BlobPeers:
         zones: Mapping[str, str] | None = None,
         excluded_nodes: Collection[str] = (),
         list_workers: WorkerLister | None = None,
+        patch: BlobPatch | None = None,
     ) -> Blob:
         """Return the blob with copy_count distinct nodes that fsynced it, or raise "unavailable".
 
         `key` is the name of the job. write_local, if given, writes this node's copy.
         fallback_workers get copies only once too many of `workers` have failed. list_workers
         returns the current `workers`, so that a store stops waiting for a zone that is down.
+        With `patch`, the holders of its base are preferred, and build their copies from it.
         """
         stripe_count = min(MAX_STRIPE_COUNT, blob.size // STRIPE_BYTES) if is_urgent else 0
         costs = self._last_seconds_per_byte if stripe_count else {}
+        if patch:
+            costs = costs | dict.fromkeys(patch.base.nodes, 0.0)
         order = partial(self.order_workers, key, get_cost=lambda node: costs.get(node, math.inf))
         rule = CopyRule(copy_count, zones or {})
         plan = CopyPlan(rule, order(workers), order(fallback_workers), excluded_nodes)
@@ -200,7 +214,7 @@ class BlobPeers:
             if zones and list_workers:
                 plan.workers = order(await list_workers())
 
-        copy = partial(self._copy, blob, data, write_local, stripe_count)
+        copy = partial(self._copy, blob, data, write_local, stripe_count, patch)
         await self._run_copies(plan, blob.size + _COPY_OVERHEAD_BYTES, copy, update_workers)
         # This node comes first, which placement.assign_sums relies on.
         return replace(blob, nodes=sorted(plan.holders, key=lambda x: x != self._config.name))
@@ -326,6 +340,7 @@ class BlobPeers:
         data: memoryview,
         write_local: LocalWriter | None,
         stripe_count: int,
+        patch: BlobPatch | None,
         worker: WorkerInfo,
     ) -> None:
         """The connection and the disk each fail without progress, and spares cover a slow node."""
@@ -334,6 +349,14 @@ class BlobPeers:
             return
         if not self._is_live(worker):
             raise ConnectionError("the worker's session has ended")
+        if patch and worker.node in patch.base.nodes:
+            try:
+                await self.client.put_patch(self.get_address(worker), blob, *patch)
+                return
+            except LomaraError as error:
+                if _is_write_error(error):
+                    raise
+                logger.warning("%s gets all of blob %s: %s", worker.name, blob.id, error.message)
         start_time = time.monotonic()
         await self.client.put_blob(self.get_address(worker), blob, data, stripe_count)
         seconds_per_byte = (time.monotonic() - start_time) / (blob.size + _COPY_OVERHEAD_BYTES)

@@ -134,6 +134,13 @@ class PutStripedBlob(PutBlob, tag="put_striped_blob"):
     """After Continue, the client sends the bytes as PutStripe requests, and then Received here."""
 
 
+class PutPatchedBlob(PutBlob, tag="put_patched_blob"):
+    """The body is a version patch, which turns the server's own copy of `base` into the blob."""
+
+    base: Blob
+    patch_size: NonNegativeInt
+
+
 class PutStripe(Request, tag="put_stripe"):
     """Nodes only: a byte range of the blob of a PutStripedBlob that is in progress."""
 
@@ -242,7 +249,7 @@ class Failure(Reply, tag="error"):
     message: str
 
 
-BlobRequest = PutBlob | PutStripedBlob | PutStripe | GetBlob
+BlobRequest = PutBlob | PutStripedBlob | PutPatchedBlob | PutStripe | GetBlob
 LeaseRequest = Download | Upload | Query | GetOffset | PollSum
 ServerRequest = PutSum | TakeEvaluations | BlobRequest | AddSums | GetRange | PrefetchModel
 AnyRequest = LeaseRequest | ServerRequest

@@ -20,6 +20,7 @@ from lomara.transport.messages import (
     GetRange,
     PrefetchModel,
     PutBlob,
+    PutPatchedBlob,
     PutStripe,
     PutStripedBlob,
     Received,
@@ -75,6 +76,11 @@ class NodeTransferClient:
             if isinstance(reply, Continue):  # The worker did not see that the body had begun.
                 reply = await receive_reply(connection)
             expect_reply(reply, Stored)
+
+    async def put_patch(self, address: str, blob: Blob, base: Blob, patch: memoryview) -> None:
+        """Like put_blob. Raises "not_found" if the node lacks `base`."""
+        request = PutPatchedBlob(blob.id, blob.digest, blob.size, base, len(patch))
+        await self._put_bytes(address, request, patch)
 
     async def _put_stripes(
         self, address: str, blob: Blob, data: memoryview, stripe_count: int

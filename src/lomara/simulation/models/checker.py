@@ -10,6 +10,7 @@ from functools import cache
 
 import numpy as np
 
+from lomara.aggregation.residuals import MAX_PACKING_ERROR, MIN_PACKED_SIZE
 from lomara.protocol.api import VersionRounding
 from lomara.protocol.tensors import Array, Buffer, view_tensors
 from lomara.simulation.models.encodings import UpdateEncoder
@@ -76,6 +77,9 @@ class PaddingChecker:
         mismatch = self._compare_padding(self._origin, padding, after[PADDING_TENSOR], rounding)
         if rounding is None:
             self._origin = None
+        elif padding.size >= MIN_PACKED_SIZE:  # The next version starts from the packed residual.
+            max_residual = rounding.threshold * rounding.steps[PADDING_TENSOR]
+            self._tolerance += MAX_PACKING_ERROR * max_residual
         return mismatch
 
     def _compare_padding(
