@@ -8,6 +8,7 @@ from lomara.core import commands
 from lomara.core.blobs import get_blob
 from lomara.core.jobs.patches import list_lease_patches
 from lomara.core.leases.lifecycle import find_lease
+from lomara.leadership.round_orders import create_aggregation
 from lomara.protocol import link
 from lomara.protocol.box import Release
 from lomara.protocol.patches import KEYFRAME_BASE, MIN_KEYFRAME_MODEL_BYTES
@@ -106,6 +107,20 @@ def test_keyframe_that_trains_to_invalid_tensors_is_replaced_by_the_exact_model(
     exact_id = scenario.state.tasks["task"].versions[0].model_id
     expected_id = exact_id if is_dropped else scenario.keyframe.model.id
     assert scenario.grant_lease("b").model_id == expected_id
+
+
+@pytest.mark.parametrize("cluster_version", [4, 5])
+def test_only_version_5_copies_the_first_version_as_a_patch_of_the_keyframe(
+    scenario, cluster_version
+):
+    scenario.state.cluster_version = cluster_version
+    scenario.upload(scenario.grant("a"))
+    job = scenario.get_job()
+
+    order = create_aggregation(scenario.state, job, job.open_round)
+
+    expected = (scenario.keyframe.model, True) if cluster_version == 5 else (None, False)
+    assert (order.patch_base, order.packs_residuals) == expected
 
 
 def report_exception(scenario, lease):

@@ -10,6 +10,8 @@ from lomara.protocol.tensors.layout import allocate_file
 from lomara.storage.peers import BlobPatch
 from lomara.transport.connection import Connection
 
+__all__ = ["nodes"]
+
 SIZE = 300_000
 
 
