@@ -15,7 +15,7 @@ LOCAL_FIELDS = {
     "acknowledged_count site_update_counts error_counts site_error_counts last_errors "
     "last_rejection",
     Round: "id open_time minimum_time delayed_end_time boxes empty_boxes scarce_members "
-    "sites refused_boxes remote is_sent root_open_time",
+    "sites refused_boxes remote is_sent root_open_time sum_metrics",
 }
 # Only the root reads these.
 ROOT_FIELDS = {
@@ -25,7 +25,7 @@ ROOT_FIELDS = {
     Task: "changes site_metrics splits dominant_box was_paused rankings initial_digest "
     "has_replaced_trunk initial_weight is_released archives parent stop_version "
     "stopping_start_version evaluation_record is_optimizer_reset",
-    Round: "due_time duplicate_count awaited_cells own_metrics",
+    Round: "due_time duplicate_count awaited_cells",
 }
 
 

@@ -186,13 +186,28 @@ def test_recovery_keeps_the_metrics_of_the_cells_that_lost_no_sum(cells):
     assert compute_means(cells.root.state.tasks["task"].versions[1].metrics) == {"loss": 2.0}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a round's means are not kept by sum")
 def test_recovery_keeps_the_metrics_of_the_other_sums_of_a_cell(cells):
     cells.submit()
     for box, loss in zip("de", (100.0, 3.0), strict=True):
         store_update(cells.first, box, scalars={"task": {"loss": loss}})
     store_update(cells.root, "a", scalars={"task": {"loss": 1.0}})
     lost_sum, _ = cells.first.get_job().open_round.sums
+    cells.first.apply(commands.SetUnreadableBlobs([lost_sum.blob_id], []))
+    cells.advance(1)
+
+    cells.apply(commands.RecoverTask("task"))
+    cells.publish()
+
+    assert compute_means(cells.root.state.tasks["task"].versions[1].metrics) == {"loss": 2.0}
+
+
+def test_recovery_keeps_the_metrics_of_a_compacted_sum(cells):
+    cells.submit()
+    for box, loss in zip("def", (1.0, 3.0, 100.0), strict=True):
+        store_update(cells.first, box, scalars={"task": {"loss": loss}})
+    current = cells.first.get_job().open_round
+    cells.first.report(link.SumsCompacted(current.id, 2, cells.first.create_blob()))
+    _, lost_sum = current.sums
     cells.first.apply(commands.SetUnreadableBlobs([lost_sum.blob_id], []))
     cells.advance(1)
 

@@ -43,7 +43,7 @@ def prepares_rollback(state: ClusterState) -> bool:
 
 
 def keeps_reopened_metrics(state: ClusterState) -> bool:
-    """Whether a reopened round keeps the training metrics of its updates."""
+    """Whether each sum has the training metrics of its updates, for a reopened round."""
     return _has_version_5(state)
 
 

@@ -231,8 +231,8 @@ class BaseMetrics(Record):
     sites: dict[str, SiteMeans]
 
 
-class RoundMetrics(Struct):
-    """The running means of a round, as in its fields of the same names."""
+class RoundMetrics(Struct, array_like=True, gc=False):
+    """The running means of some of a round's updates, as in its fields of the same names."""
 
     metrics: dict[str, dict[str, Mean]] = {}
     site_metrics: dict[str, dict[str, SiteMeans]] = {}
@@ -269,7 +269,7 @@ class Round(Struct):
     is_sent: bool = False  # In another cell: its part of the sealed round is in the outbox.
     root_open_time: float | None = None  # In another cell: open_time by the root's clock.
     sites: set[str] = set()  # Of `boxes`, while the job's min_sites exceeds 1. Never iterated.
-    own_metrics: RoundMetrics | None = None  # In the root: from before it added another's updates.
+    sum_metrics: dict[str, RoundMetrics] = {}  # By the blob ID of each of this cell's sums.
     base_metrics: dict[str, dict[int, BaseMetrics]] = {}  # By task, then base version.
     member_table: MemberTable | None = None  # The `members` of the entries' updates, if any.
 

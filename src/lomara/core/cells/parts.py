@@ -10,7 +10,6 @@ from lomara.core.blobs import add_remote_blob, get_blob
 from lomara.core.cells.messages import ExtendedRoundPart, RoundPart
 from lomara.core.cells.outbox import send_to_root
 from lomara.core.cells.state import Reopening
-from lomara.core.compatibility import keeps_reopened_metrics
 from lomara.core.context import Context
 from lomara.core.jobs.demand import refresh_demand
 from lomara.core.jobs.members import count_member_boxes, get_member_minimum
@@ -20,11 +19,10 @@ from lomara.core.rounds.reopening import (
     append_updates,
     find_empty_boxes,
     get_boxes,
-    has_remote_sums,
     rebuild_round,
 )
 from lomara.core.rounds.sealing import advance_round
-from lomara.core.state import ClusterState, Job, Round, RoundMetrics
+from lomara.core.state import ClusterState, Job, Round
 from lomara.core.tasks.changes import apply_due_changes
 
 
@@ -63,9 +61,6 @@ def add_part(context: Context, cell: int, part: RoundPart) -> None:
         sealed = job.sealed_round
         if sealed is None or sealed.serial != part.serial or cell not in sealed.awaited_cells:
             continue
-        if part.sums and keeps_reopened_metrics(state) and not has_remote_sums(state, sealed):
-            sealed.own_metrics = RoundMetrics()
-            add_metrics(job, sealed.own_metrics, sealed)
         for blob in part.blobs:
             add_remote_blob(state, blob)
         sealed.duplicate_count += len(sealed.boxes & get_boxes(part.entries))

@@ -1,7 +1,7 @@
 """Adding up the training metrics of rounds, and of their parts in several cells."""
 
 from lomara.core.cells.messages import ExtendedRoundPart, RoundPart
-from lomara.core.state import BaseMetrics, Job, Round, RoundMetrics
+from lomara.core.state import BaseMetrics, Job, Round, RoundMetrics, Sum
 from lomara.core.updates.metrics import add_means, add_site_means
 
 
@@ -28,3 +28,21 @@ def add_metrics(
             for total_row, row in zip(totals, source.affinity_total, strict=True)
         ]
         target.affinity_count += source.affinity_count
+
+
+def merge_sum_metrics(job: Job, source: Round, replaced: list[Sum], blob_id: str) -> None:
+    """Give blob_id the metrics of the sums that it replaces."""
+    for item in replaced:
+        if metrics := source.sum_metrics.pop(item.blob_id, None):
+            total = source.sum_metrics.get(blob_id)
+            add_metrics(
+                job, total or source.sum_metrics.setdefault(blob_id, RoundMetrics()), metrics
+            )
+
+
+def copy_sum_metrics(job: Job, target: Round, source: Round) -> None:
+    """Add the metrics of those of the source's sums that the target has kept."""
+    for item in target.sums:
+        if metrics := source.sum_metrics.get(item.blob_id):
+            target.sum_metrics[item.blob_id] = metrics
+            add_metrics(job, target, metrics)

@@ -8,13 +8,12 @@ from msgspec.structs import replace
 
 from lomara.core.blobs import release_blob
 from lomara.core.cells.state import PendingSum, Reopening
-from lomara.core.compatibility import keeps_reopened_metrics
 from lomara.core.context import Context
 from lomara.core.jobs.demand import get_latest_version
 from lomara.core.jobs.inputs import list_pending_rounds
 from lomara.core.leases.lifecycle import get_job_leases, revoke_lease
 from lomara.core.rounds.head_weights import HeadWeights, append_member_rows, read_stored_rows
-from lomara.core.rounds.metrics import add_metrics
+from lomara.core.rounds.metrics import copy_sum_metrics
 from lomara.core.rounds.sealing import create_round
 from lomara.core.rounds.staleness import decrement_staleness
 from lomara.core.state import ClusterState, Job, ManifestEntry, Round, Sum
@@ -71,10 +70,6 @@ def list_own_sums(state: ClusterState, job: Job) -> list[PendingSum]:
     return items
 
 
-def has_remote_sums(state: ClusterState, source: Round) -> bool:
-    return any(item.blob_id in state.remote_blobs for item in source.sums)
-
-
 def get_boxes(entries: Iterable[ManifestEntry]) -> set[str]:
     return {parse_lease_id(entry.lease)[0] for entry in entries}
 
@@ -121,9 +116,6 @@ def rebuild_round(context: Context, job: Job, reopening: Reopening) -> None:
     if job.sealed_round is not None:
         decrement_staleness(job.open_round)
     rebuilt, latest_version = create_round(state), get_latest_version(state, job)
-    if keeps_reopened_metrics(state) and not reopening.is_rollback:
-        for pending in previous_rounds:
-            _keep_metrics(state, job, pending, rebuilt, reopening)
     for group in list_sum_groups(job):
         if reopening.is_rollback or group.has_any_blob(reopening.discarded_blob_ids):
             # The boxes of the discarded updates may train again.
@@ -135,6 +127,8 @@ def rebuild_round(context: Context, job: Job, reopening: Reopening) -> None:
             continue
         for item in group.sums:
             release_blob(context, item.blob_id)
+    for pending in previous_rounds:
+        copy_sum_metrics(job, rebuilt, pending)
     # A migrated outlier has an entry, but its box may not count toward the minimum.
     rebuilt.boxes &= {box for pending in previous_rounds for box in pending.boxes}
     find_empty_boxes(rebuilt, job.tasks)
@@ -146,16 +140,6 @@ def rebuild_round(context: Context, job: Job, reopening: Reopening) -> None:
     job.sealed_round, job.open_round = None, rebuilt
     job.reopening, job.remote_sums = reopening, ()
     recount_sites(state, job)
-
-
-def _keep_metrics(
-    state: ClusterState, job: Job, source: Round, rebuilt: Round, reopening: Reopening
-) -> None:
-    """Add those of this cell's updates, unless one is lost: a mean cannot be divided by sum."""
-    own_ids = {item.blob_id for item in source.sums if item.blob_id not in state.remote_blobs}
-    metrics = source.own_metrics if has_remote_sums(state, source) else source
-    if metrics and own_ids.isdisjoint(reopening.discarded_blob_ids):
-        add_metrics(job, rebuilt, metrics)
 
 
 def recount_sites(state: ClusterState, job: Job) -> None:

@@ -18,6 +18,7 @@ from lomara.core.leases.lifecycle import (
     revoke_lease,
 )
 from lomara.core.leases.shared import must_await_shared_lease, revoke_leases_without_partners
+from lomara.core.rounds.metrics import merge_sum_metrics
 from lomara.core.state import ClusterState, Job, Lease, Round, Sum
 from lomara.core.updates.empty import review_refused_boxes
 from lomara.core.updates.unacknowledged import is_minimum_uploaded
@@ -269,6 +270,7 @@ def compact_sums(context: Context, report: SumsCompacted) -> None:
     replaced = [item for item in sums if item.end_index <= report.end_index]
     if (
         job is None
+        or compacted is None
         or len(replaced) < (max(len(sums), 2) if job.sealed_round else 2)
         or replaced[-1].end_index != report.end_index
         or not is_referenceable(state, report.blob)
@@ -279,6 +281,7 @@ def compact_sums(context: Context, report: SumsCompacted) -> None:
     if all(item.update_count for item in replaced):
         total.update_count = sum(item.update_count for item in replaced)
         total.weight = sum(item.weight for item in replaced)
+    merge_sum_metrics(job, compacted, replaced, total.blob_id)
     sums[: len(replaced)] = [total]
     if job.sealed_round:
         context.mark_job(job)

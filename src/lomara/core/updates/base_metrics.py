@@ -13,12 +13,10 @@ from lomara.core.updates.metrics import (
 )
 
 
-def record_base_scalars(
-    job: Job, task: str, number: int, site: str | None, scalars: dict[str, float], weight: float
+def add_base_scalars(
+    job: Job, metrics: BaseMetrics, site: str | None, scalars: dict[str, float], weight: float
 ) -> None:
     """`site` is None if it allows no mean of its own."""
-    by_number = job.open_round.base_metrics.setdefault(task, {})
-    metrics = by_number.setdefault(number, BaseMetrics({}, {}))
     add_scalars(job, metrics.means, scalars, weight)
     count_non_finite(job.scalars, metrics.means, scalars)
     if site is not None:

@@ -4,6 +4,7 @@ from lomara.core.blobs import add_blob, discard_blobs, is_referenceable
 from lomara.core.compatibility import (
     accepts_base_scalars,
     has_unextended_gateway_wait,
+    keeps_reopened_metrics,
     packs_member_weights,
 )
 from lomara.core.context import Context
@@ -20,14 +21,24 @@ from lomara.core.leases.lifecycle import (
     revoke_lease,
 )
 from lomara.core.rounds.head_weights import append_member_rows, create_member_row
+from lomara.core.rounds.metrics import add_metrics
 from lomara.core.rounds.normalization import get_max_reported_fraction, limit_member_work
 from lomara.core.rounds.sealing import advance_round
 from lomara.core.rounds.staleness import compute_discount
-from lomara.core.state import ClusterState, Job, Lease, ManifestEntry, Round, Sum
+from lomara.core.state import (
+    BaseMetrics,
+    ClusterState,
+    Job,
+    Lease,
+    ManifestEntry,
+    Round,
+    RoundMetrics,
+    Sum,
+)
 from lomara.core.tasks.error_counts import record_error
 from lomara.core.tasks.records import get_lease_record, record_update
 from lomara.core.tasks.sites import enforce_open_sites
-from lomara.core.updates.base_metrics import record_base_scalars
+from lomara.core.updates.base_metrics import add_base_scalars
 from lomara.core.updates.empty import refuse_empty_updates
 from lomara.core.updates.limits import record_accepted_norms, record_excess, record_failed_lease
 from lomara.core.updates.metrics import (
@@ -201,11 +212,7 @@ def _record_updates(state: ClusterState, job: Job, report: SumStored, leases: li
     current, box_names = job.open_round, [lease.box for lease in leases]
     if get_base_version(leases[0]) == get_latest_version(state, job):
         job.contributors.update(box_names)
-    if job.measure_affinity and leases[0].tasks == job.tasks:
-        for update in report.updates:
-            _add_affinity(current, update, len(job.tasks))
     sites = [state.boxes[name].site for name in box_names]
-    omitted_sites = _find_sites_without_mean(state, box_names)
     earlier_tenants: set[str] = set()
     for name in job.tasks:
         task = state.tasks[name]
@@ -214,6 +221,28 @@ def _record_updates(state: ClusterState, job: Job, report: SumStored, leases: li
             record_update(get_lease_record(state, lease, task), site, earlier_tenants)
             task.site_update_counts[site] = task.site_update_counts.get(site, 0) + 1
         earlier_tenants.add(task.spec.tenant)
+    if keeps_reopened_metrics(state):
+        metrics = current.sum_metrics[report.blob.id] = RoundMetrics()
+        _record_metrics(state, job, metrics, report, leases)
+        add_metrics(job, current, metrics)
+    else:
+        _record_metrics(state, job, current, report, leases)
+
+
+def _record_metrics(
+    state: ClusterState,
+    job: Job,
+    current: Round | RoundMetrics,
+    report: SumStored,
+    leases: list[Lease],
+) -> None:
+    box_names = [lease.box for lease in leases]
+    if job.measure_affinity and leases[0].tasks == job.tasks:
+        for update in report.updates:
+            _add_affinity(current, update, len(job.tasks))
+    omitted_sites = _find_sites_without_mean(state, box_names)
+    for name in job.tasks:
+        task = state.tasks[name]
         for update, box_name in zip(report.updates, box_names, strict=True):
             scalars, weight = update.scalars.get(name), update.get_member_weight(name)
             is_of_base = BASE_SCALARS_MARKER in (scalars or ()) and accepts_base_scalars(state)
@@ -232,7 +261,9 @@ def _record_updates(state: ClusterState, job: Job, report: SumStored, leases: li
                 if is_of_base:
                     number = get_base_version(leases[0])
                     mean_site = box.site if has_site_mean else None
-                    record_base_scalars(job, name, number, mean_site, scalars, weight)
+                    by_number = current.base_metrics.setdefault(name, {})
+                    base_metrics = by_number.setdefault(number, BaseMetrics({}, {}))
+                    add_base_scalars(job, base_metrics, mean_site, scalars, weight)
 
 
 def _find_sites_without_mean(state: ClusterState, box_names: list[str]) -> set[str]:
@@ -249,7 +280,7 @@ def _get_source_members(job: Job, lease: Lease) -> list[Member]:
     return [own_members.get(task) or Member(task) for task in lease.tasks]
 
 
-def _add_affinity(current: Round, update: Update, size: int) -> None:
+def _add_affinity(current: Round | RoundMetrics, update: Update, size: int) -> None:
     matrix = update.affinity
     if matrix is None or len(matrix) != size or any(len(row) != size for row in matrix):
         return

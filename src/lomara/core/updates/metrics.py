@@ -61,7 +61,7 @@ def add_site_scalars(
 
 def add_means(totals: dict[str, Mean], added: dict[str, Mean]) -> None:
     for name, mean in added.items():
-        total = totals.setdefault(name, Mean())
+        total = totals.get(name) or totals.setdefault(name, Mean())
         total.total += mean.total
         total.weight += mean.weight
         total.non_finite_count += mean.non_finite_count
@@ -69,7 +69,7 @@ def add_means(totals: dict[str, Mean], added: dict[str, Mean]) -> None:
 
 def add_site_means(totals: dict[str, SiteMeans], added: dict[str, SiteMeans]) -> None:
     for site, item in added.items():
-        total = totals.setdefault(site, SiteMeans({}))
+        total = totals.get(site) or totals.setdefault(site, SiteMeans({}))
         total.report_count += item.report_count
         add_means(total.means, item.means)
 
