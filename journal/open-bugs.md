@@ -16,7 +16,6 @@ and "Proof" that the journal shows two cases that no rule can tell apart, or a b
 | K45 | Cells divide a few contended boxes, and small tasks miss the share | `scheduling/test_small_cells.py::test_tasks_that_compete_for_forty_boxes_keep_their_shares` | Yes |
 | 4.4 | One aggregation exceeds the memory budget | `aggregator/test_rounds.py::test_one_aggregation_fits_the_memory_budget` | Yes |
 | 4.11 | A late box has no partners | `core/test_min_sum_size.py::test_last_box_has_partners_after_a_slow_box_of_another_site_vanishes` | Proof |
-| 11.7 | A box whose training metric is never finite decides the best version | `core/test_evaluation_record.py::test_round_with_another_box_of_the_site_than_the_non_finite_one_has_no_advantage` | On paper |
 | 12.12 | With cells, a lowered `max_leases` is exceeded | `cells/test_known_stalls.py::test_lowered_max_leases_limits_the_sum_of_the_cells` | No |
 | 13.1 | A held-out site in another cell never evaluates | `cells/test_known_stalls.py::test_site_that_only_evaluates_gets_a_lease_of_a_task_with_max_leases` | No |
 | 13.2 | A small `max_leases` stays in one cell | `cells/test_known_stalls.py::test_both_sites_train_a_task_with_one_lease` | No |

@@ -7,6 +7,7 @@ from support.cells import Cells
 
 from lomara.coordinator.api.stalls import describe_stall
 from lomara.core import commands
+from lomara.core.evaluations.ranking import find_decided_best
 from lomara.core.rounds.head_weights import HeadWeights
 from lomara.core.rounds.statistics import plan_statistics
 from lomara.core.tasks.privacy import compute_noise_deviation
@@ -215,6 +216,22 @@ def test_recovery_keeps_the_metrics_of_a_compacted_sum(cells):
     cells.publish()
 
     assert compute_means(cells.root.state.tasks["task"].versions[1].metrics) == {"loss": 2.0}
+
+
+def test_non_finite_metrics_are_paired_across_cells(cells):
+    """11.7. Box e is always NaN, and box d becomes so in the last round."""
+    cells.submit(best_metric="loss")
+    non_finite = {"not_finite.loss": 1.0}
+    for reports in (
+        {"d": {"loss": 3.0}, "f": {"loss": 3.0}},
+        {"d": {"loss": 2.0}, "e": non_finite},
+        {"d": non_finite, "f": {"loss": 1.0}},
+    ):
+        for box, scalars in reports.items():
+            store_update(cells.first, box, scalars={"task": scalars})
+        cells.publish()
+
+    assert find_decided_best(cells.root.state.tasks["task"]).number == 2
 
 
 def test_abort_revokes_the_leases_of_every_cell_and_keeps_the_updates(cells):

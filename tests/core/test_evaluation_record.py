@@ -19,6 +19,7 @@ from lomara.core.evaluations.pending import is_evaluation_awaited, list_undecide
 from lomara.core.evaluations.record import MAJORITY_TIMEOUT_SECONDS
 from lomara.core.evaluations.state import MAX_FAILURE_COUNT, MEMBER_TIMEOUT_SECONDS
 from lomara.core.tasks.retention import find_best_version
+from lomara.core.updates.box_samples import MAX_SAMPLED_BOX_COUNT, add_box_samples
 from lomara.core.updates.metrics import compute_means
 from lomara.protocol import link
 from lomara.protocol.box import Evaluation
@@ -305,7 +306,6 @@ def test_round_that_a_box_without_a_finite_metric_missed_has_no_advantage(boxes)
     assert scenario.get_best() == 2
 
 
-@pytest.mark.xfail(strict=True, reason="11.7")
 def test_round_with_another_box_of_the_site_than_the_non_finite_one_has_no_advantage():
     scenario = PanelScenario("a0 a1 a2", target_updates=2)
     for losses in (
@@ -316,6 +316,36 @@ def test_round_with_another_box_of_the_site_than_the_non_finite_one_has_no_advan
         scenario.publish_round(losses)
 
     assert scenario.get_best() == 3
+
+
+def test_box_that_becomes_non_finite_counts_although_its_site_has_more_boxes():
+    scenario = PanelScenario("a0 a1 a2", target_updates=2)
+    scenario.publish_round({"a0": 3.0, "a1": 3.0})
+    scenario.publish_round({"a0": 2.0, "a1": math.nan, "a2": 2.0})
+
+    assert scenario.get_best() == 1
+
+
+@pytest.mark.parametrize(("non_finite_count", "expected"), [(4, 2), (15, 1)])
+def test_rounds_without_common_boxes_differ_only_by_a_significant_count(non_finite_count, expected):
+    boxes = [f"a{index}" for index in range(40)]
+    scenario = PanelScenario(" ".join(boxes), target_updates=20)
+    scenario.publish_round(dict.fromkeys(boxes[:20], 3.0) | {"a0": math.nan})
+    non_finite_boxes = dict.fromkeys(boxes[-non_finite_count:], math.nan)
+    scenario.publish_round(dict.fromkeys(boxes[20:], 2.0) | non_finite_boxes)
+
+    assert scenario.get_best() == expected
+
+
+def test_bounded_samples_of_two_rounds_keep_their_common_boxes():
+    boxes = [f"box{index}" for index in range(20 * MAX_SAMPLED_BOX_COUNT)]
+    samples = [{}, {}]
+    for sample, order in zip(samples, (boxes, boxes[::-1]), strict=True):
+        for box in order:
+            add_box_samples(sample, {"loss": {box: True}})
+
+    first, second = (sample["loss"].keys() for sample in samples)
+    assert max(len(first), len(second)) <= MAX_SAMPLED_BOX_COUNT <= 2 * len(first & second)
 
 
 def test_extension_restarts_the_count_of_early_stopping():

@@ -224,11 +224,15 @@ class SiteMeans(Record):
     version: int = 0  # Set when a round's means are published.
 
 
+BoxSamples = dict[str, dict[str, bool]]  # By metric, then box: whether each value was finite.
+
+
 class BaseMetrics(Record):
     """The means of the training scalars that measure one base version."""
 
     means: dict[str, Mean]
     sites: dict[str, SiteMeans]
+    box_samples: BoxSamples = field(default_factory=dict)
 
 
 class RoundMetrics(Struct, array_like=True, gc=False):
@@ -239,6 +243,7 @@ class RoundMetrics(Struct, array_like=True, gc=False):
     affinity_total: list[list[float]] = []
     affinity_count: int = 0
     base_metrics: dict[str, dict[int, BaseMetrics]] = {}
+    box_samples: dict[str, BoxSamples] = {}
 
 
 class Round(Struct):
@@ -269,6 +274,7 @@ class Round(Struct):
     is_sent: bool = False  # In another cell: its part of the sealed round is in the outbox.
     root_open_time: float | None = None  # In another cell: open_time by the root's clock.
     sites: set[str] = set()  # Of `boxes`, while the job's min_sites exceeds 1. Never iterated.
+    box_samples: dict[str, BoxSamples] = {}  # By task, if a training metric ranks its versions.
     sum_metrics: dict[str, RoundMetrics] = {}  # By the blob ID of each of this cell's sums.
     base_metrics: dict[str, dict[int, BaseMetrics]] = {}  # By task, then base version.
     member_table: MemberTable | None = None  # The `members` of the entries' updates, if any.
@@ -477,6 +483,7 @@ class Version(Struct):
     results: dict[str, BoxResult] = {}  # By box. Deleted with the model, or earlier.
     has_deleted_results: bool = False  # `evaluation` has boxes that `results` does not list.
     site_metrics: dict[str, SiteMeans] = {}  # The parts of `metrics`. Deleted likewise.
+    box_samples: BoxSamples = {}  # Of the boxes in `metrics`. Deleted with the model.
     lost_rankings: tuple["Ranking", ...] = ()  # Of cluster version 4.
     has_earlier_evaluations: bool = False  # Counted or pending when the settings changed.
     # Of the boxes in `evaluation`, by site and then name. Deleted with the model.

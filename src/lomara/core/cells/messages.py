@@ -19,6 +19,7 @@ from lomara.core.state import (
     BaseMetrics,
     Box,
     BoxResult,
+    BoxSamples,
     ManifestEntry,
     Mean,
     ReceiptArchive,
@@ -161,6 +162,7 @@ class ExtendedRoundPart(RoundPart):
 
     base_metrics: dict[str, dict[int, BaseMetrics]]
     member_table: MemberTable | None
+    box_samples: dict[str, BoxSamples]
 
 
 class PanelChanged(Tagged):

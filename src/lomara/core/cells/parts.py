@@ -46,9 +46,12 @@ def send_part(state: ClusterState, job: Job) -> None:
         affinity_count=sealed.affinity_count,
         mean_patch_count=job.mean_patch_count,
     )
-    if sealed.base_metrics or sealed.member_table:
+    if sealed.base_metrics or sealed.box_samples or sealed.member_table:
         part = ExtendedRoundPart(
-            **asdict(part), base_metrics=sealed.base_metrics, member_table=sealed.member_table
+            **asdict(part),
+            base_metrics=sealed.base_metrics,
+            box_samples=sealed.box_samples,
+            member_table=sealed.member_table,
         )
     send_to_root(state, part)
 

@@ -8,9 +8,11 @@ from lomara.core.state import BoxResult, Ranking, Version
 from lomara.core.updates.metrics import compute_means, has_scalar, is_non_finite
 
 Results = Mapping[str, BoxResult]
+ReportCounts = tuple[int, int]  # Of all reports, and of the non-finite ones.
 
 # Of a version's weight. Less than this, beyond the weight of its sites, is a rounding error.
 _WEIGHT_TOLERANCE = 1e-9
+_MIN_Z_SCORE = 3.0
 
 
 class Difference(NamedTuple):
@@ -120,7 +122,7 @@ def compare_training(first: Version, second: Version, ranking: Ranking) -> Diffe
     return difference
 
 
-def _count_site_reports(version: Version, metric: str) -> dict[str, tuple[int, int]]:
+def _count_site_reports(version: Version, metric: str) -> dict[str, ReportCounts]:
     """Return each site's numbers of reports and of non-finite ones, as in _get_site_results."""
     counts = {
         site: (item.report_count, item.means[metric].non_finite_count)
@@ -135,11 +137,39 @@ def _count_site_reports(version: Version, metric: str) -> dict[str, tuple[int, i
     return counts
 
 
+def _add_counts(counts: Collection[ReportCounts]) -> ReportCounts:
+    return sum(item[0] for item in counts), sum(item[1] for item in counts)
+
+
+def _compare_rates(strata: list[tuple[ReportCounts, ReportCounts]]) -> int:
+    """Return the sign of the first round's excess of non-finite reports, or 0 if it may be chance.
+
+    This is the Cochran-Mantel-Haenszel test.
+    """
+    excess, variance = 0.0, 0.0
+    for (count, non_finite_count), (other_count, other_non_finite_count) in strata:
+        if (total := count + other_count) > 1:
+            rate = (non_finite_count + other_non_finite_count) / total
+            excess += non_finite_count - rate * count
+            variance += count * other_count * rate * (1 - rate) / (total - 1)
+    if variance <= 0 or excess**2 < _MIN_Z_SCORE**2 * variance:
+        return 0
+    return 1 if excess > 0 else -1
+
+
 def compare_site_training(first: Version, second: Version, ranking: Ranking) -> Difference:
     """Like compare_training, without the non-finite values of boxes that one round may lack."""
     difference = compare_training(first, second, ranking)
     counts, others = (_count_site_reports(version, ranking.metric) for version in (first, second))
-    if not (sites := counts.keys() & others.keys()):
+    sites = sorted(counts.keys() & others.keys())
+    boxes, other_boxes = (version.box_samples.get(ranking.metric) for version in (first, second))
+    if boxes and other_boxes:
+        paired_count = sum(other_boxes[x] - boxes[x] for x in boxes.keys() & other_boxes.keys())
+        strata = [(counts[site], others[site]) for site in sites]
+        strata = strata or [(_add_counts(counts.values()), _add_counts(others.values()))]
+        return difference._replace(non_finite_count=paired_count or _compare_rates(strata))
+    # A round has no sample if it preceded cluster version 5, or the choice of this metric.
+    if not sites:
         return difference
     non_finite_count = 0
     for site in sites:

@@ -255,6 +255,7 @@ def _inherit_round(state: ClusterState, inherited: Round, round_id: int, group: 
         metrics={name: copy.deepcopy(inherited.metrics.get(name, {})) for name in group},
         site_metrics={name: copy.deepcopy(inherited.site_metrics.get(name, {})) for name in group},
         base_metrics={x: copy.deepcopy(y) for x, y in inherited.base_metrics.items() if x in group},
+        box_samples={x: copy.deepcopy(y) for x, y in inherited.box_samples.items() if x in group},
         sum_metrics=dict(inherited.sum_metrics),
         affinity_total=[],
         affinity_count=0,

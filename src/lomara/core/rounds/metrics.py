@@ -2,6 +2,7 @@
 
 from lomara.core.cells.messages import ExtendedRoundPart, RoundPart
 from lomara.core.state import BaseMetrics, Job, Round, RoundMetrics, Sum
+from lomara.core.updates.box_samples import add_box_samples
 from lomara.core.updates.metrics import add_means, add_site_means
 
 
@@ -17,10 +18,13 @@ def add_metrics(
             add_site_means(target.site_metrics.setdefault(name, {}), sites)
         if not isinstance(source, Round | RoundMetrics | ExtendedRoundPart):
             continue
+        if samples := source.box_samples.get(name):
+            add_box_samples(target.box_samples.setdefault(name, {}), samples)
         for number, added in source.base_metrics.get(name, {}).items():
             total = target.base_metrics.setdefault(name, {}).setdefault(number, BaseMetrics({}, {}))
             add_means(total.means, added.means)
             add_site_means(total.sites, added.sites)
+            add_box_samples(total.box_samples, added.box_samples)
     if source.affinity_count and (size := len(job.tasks)) == len(source.affinity_total):
         totals = target.affinity_total or [[0.0] * size for _ in range(size)]
         target.affinity_total = [
@@ -34,10 +38,7 @@ def merge_sum_metrics(job: Job, source: Round, replaced: list[Sum], blob_id: str
     """Give blob_id the metrics of the sums that it replaces."""
     for item in replaced:
         if metrics := source.sum_metrics.pop(item.blob_id, None):
-            total = source.sum_metrics.get(blob_id)
-            add_metrics(
-                job, total or source.sum_metrics.setdefault(blob_id, RoundMetrics()), metrics
-            )
+            add_metrics(job, source.sum_metrics.setdefault(blob_id, RoundMetrics()), metrics)
 
 
 def copy_sum_metrics(job: Job, target: Round, source: Round) -> None:

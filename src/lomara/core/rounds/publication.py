@@ -70,6 +70,7 @@ def publish_round(context: Context, report: RoundAggregated) -> None:
             job=job.name,
             metrics=sealed.metrics.get(name, {}),
             site_metrics=sealed.site_metrics.get(name, {}),
+            box_samples=sealed.box_samples.get(name, {}),
             publish_wall_time=state.find_wall_time(),
         )
         task.dominant_box = dominant_boxes.get(name)

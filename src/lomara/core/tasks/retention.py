@@ -88,7 +88,7 @@ def release_version(context: Context, version: Version) -> None:
     release_blob(context, version.optimizer_state_id)
     version.model_id = version.manifest_id = version.optimizer_state_id = None
     version.site_evaluations, version.lost_rankings = {}, ()
-    version.reserved_means, version.site_arrays = [], {}
+    version.reserved_means, version.site_arrays, version.box_samples = [], {}, {}
     _delete_results(version)
 
 

@@ -4,6 +4,7 @@ A round collects them by base version, and its publication adds them to those ve
 """
 
 from lomara.core.state import BaseMetrics, Job, Task, Version
+from lomara.core.updates.box_samples import add_box_samples
 from lomara.core.updates.metrics import (
     add_means,
     add_scalars,
@@ -34,6 +35,7 @@ def publish_base_metrics(task: Task, version: Version, added: dict[int, BaseMetr
             add_means(base.metrics, metrics.means)
             if base.model_id is not None:
                 add_site_means(base.site_metrics, metrics.sites)
+                add_box_samples(base.box_samples, metrics.box_samples)
     # The best version's mean may have become worse, so update_record ranks all retained ones.
     record = task.evaluation_record
     record.standings = [x for x in record.standings if x.ranking.uses_evaluation]
@@ -42,3 +44,4 @@ def publish_base_metrics(task: Task, version: Version, added: dict[int, BaseMetr
 def _separate_round_metrics(version: Version) -> None:
     if version.round_metrics is None:
         version.round_metrics, version.metrics, version.site_metrics = version.metrics, {}, {}
+        version.box_samples = {}

@@ -3,6 +3,7 @@
 from lomara.core.blobs import add_blob, discard_blobs, is_referenceable
 from lomara.core.compatibility import (
     accepts_base_scalars,
+    has_evaluation_record,
     has_unextended_gateway_wait,
     keeps_reopened_metrics,
     packs_member_weights,
@@ -39,6 +40,7 @@ from lomara.core.tasks.error_counts import record_error
 from lomara.core.tasks.records import get_lease_record, record_update
 from lomara.core.tasks.sites import enforce_open_sites
 from lomara.core.updates.base_metrics import add_base_scalars
+from lomara.core.updates.box_samples import add_box_samples
 from lomara.core.updates.empty import refuse_empty_updates
 from lomara.core.updates.limits import record_accepted_norms, record_excess, record_failed_lease
 from lomara.core.updates.metrics import (
@@ -46,6 +48,7 @@ from lomara.core.updates.metrics import (
     add_site_scalars,
     allows_site_mean,
     count_non_finite,
+    has_scalar,
     is_non_finite,
     select_declared_scalars,
 )
@@ -243,6 +246,7 @@ def _record_metrics(
     omitted_sites = _find_sites_without_mean(state, box_names)
     for name in job.tasks:
         task = state.tasks[name]
+        is_ranked_by_training = has_evaluation_record(state) and not task.spec.evaluation_box_count
         for update, box_name in zip(report.updates, box_names, strict=True):
             scalars, weight = update.scalars.get(name), update.get_member_weight(name)
             is_of_base = BASE_SCALARS_MARKER in (scalars or ()) and accepts_base_scalars(state)
@@ -254,6 +258,10 @@ def _record_metrics(
                 count_non_finite(job.scalars, means, scalars)
                 if best_metric and is_non_finite(scalars, best_metric):
                     record_error(task, state.boxes[box_name], "not_finite", state.time)
+                samples = {}
+                if best_metric and is_ranked_by_training and has_scalar(scalars, best_metric):
+                    samples = {best_metric: {box_name: best_metric in scalars}}
+                    add_box_samples(current.box_samples.setdefault(name, {}), samples)
                 by_site = current.site_metrics.setdefault(name, {})
                 box = state.boxes[box_name]
                 if has_site_mean := box.site not in omitted_sites and allows_site_mean(box):
@@ -264,6 +272,7 @@ def _record_metrics(
                     by_number = current.base_metrics.setdefault(name, {})
                     base_metrics = by_number.setdefault(number, BaseMetrics({}, {}))
                     add_base_scalars(job, base_metrics, mean_site, scalars, weight)
+                    add_box_samples(base_metrics.box_samples, samples)
 
 
 def _find_sites_without_mean(state: ClusterState, box_names: list[str]) -> set[str]:
