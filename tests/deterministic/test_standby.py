@@ -9,6 +9,8 @@ import pytest
 from deterministic.cluster import Cluster, run_seed
 from deterministic.environment import Machine
 from lomara.coordinator.replication import snapshots, standby
+from lomara.protocol.errors import LomaraError
+from lomara.runtime.files import lock_directory
 
 SETTLING_SECONDS = 5  # Virtual, as is every time here.
 
@@ -202,6 +204,36 @@ def test_rolling_restart_always_finds_a_standby():
             assert len(cluster.list_replaying_followers()) == 1
 
     run_scenario(scenario, node_count=3)
+
+
+def test_follower_waits_for_another_cells_load_only_while_its_log_has_a_leader():
+    def refuse_lock():
+        raise LomaraError("conflict", "another follower is loading")
+
+    async def scenario(cluster):
+        for driver in cluster.drivers.values():
+            driver._lock_load = refuse_lock
+        cluster.kill_nodes(*cluster.list_replaying_followers())
+        await asyncio.sleep(SETTLING_SECONDS)
+        assert not cluster.list_replaying_followers()
+
+        cluster.kill_nodes(cluster.store.leader)
+        await cluster.wait_for_takeover(timeout=3)
+
+    run_scenario(scenario)
+
+
+def test_follower_releases_the_lock_at_the_head(tmp_path):
+    async def scenario(cluster):
+        for driver in cluster.drivers.values():
+            driver._lock_load = partial(lock_directory, tmp_path, "follower")
+        for _ in range(3):
+            (name,) = cluster.list_replaying_followers()
+            cluster.kill_nodes(name)
+            await asyncio.sleep(SETTLING_SECONDS)
+        assert cluster.list_replaying_followers()
+
+    run_scenario(scenario)
 
 
 def test_follower_replays_while_a_gateway_keeps_asking_it_for_a_leader():

@@ -28,6 +28,7 @@ from lomara.protocol.cells import ROOT_CELL
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.link import LINK_PATH
 from lomara.runtime.concurrency import BackgroundTasks
+from lomara.runtime.files import lock_directory
 from lomara.runtime.http import serve_application
 from lomara.runtime.huge_pages import use_huge_pages
 from lomara.runtime.memory import reclaim_memory
@@ -50,7 +51,8 @@ async def migrate_stored_values(driver: Driver, config: NodeConfig) -> None:
 async def serve_coordinator(node_directory: Path, cell: int = ROOT_CELL) -> None:
     config = load_node_config(node_directory, cell)
     log = ReplicatedLog(config)
-    driver = Driver(config, log, on_state_discarded=reclaim_memory)
+    lock_load = partial(lock_directory, config.data_directory, "follower")
+    driver = Driver(config, log, on_state_discarded=reclaim_memory, lock_load=lock_load)
     app = web.Application(middlewares=[create_cell_check(config.cell)])
     app.router.add_get(LINK_PATH, partial(handle_link, driver, config))
     tasks = BackgroundTasks()

@@ -134,8 +134,10 @@ class Repairer:
     def record_report(self, node: str, report: Report) -> ReconcileCopies | None:
         match report:
             case Inventory():
-                self._next_idle_scan_time = 0.0
-                return self.inventories.compare_inventory(node, report)
+                command = self.inventories.compare_inventory(node, report)
+                if command or self.inventories.find_unverified_files():
+                    self._next_idle_scan_time = 0.0
+                return command
             case CopyLost(blob_id):
                 self._next_idle_scan_time = 0.0
                 self.inventories.record_file(node, blob_id, is_intact=False)

@@ -81,6 +81,7 @@ class Probe(msgspec.Struct):
     unlinked_sites: tuple[str, ...] = ()  # Whose gateways ask this follower for a leader.
     version: str | None = None  # Of its software.
     follower_report: FollowerReport | None = None
+    is_lagging: bool = False  # Of a follower. One without a replica lags too.
 
 
 class SiteOverview(NamedTuple):
@@ -377,6 +378,7 @@ class LocalHandlers:
         else:
             probe.role, probe.unlinked_nodes = "follower", tuple(self._driver.list_unlinked_nodes())
             probe.unlinked_sites = tuple(self._driver.list_requesting_sites())
+            probe.is_lagging = self._driver.is_lagging
             probe.follower_report = self._driver.create_follower_report()
         return probe
 
@@ -387,8 +389,10 @@ class LocalHandlers:
         probes = await self._collect_probes()
         return {site for probe in probes.values() for site in probe.unlinked_sites}
 
-    async def list_followers(self) -> set[str]:
-        return {name for name, x in (await self._collect_probes()).items() if x.role == "follower"}
+    async def list_followers(self) -> dict[str, bool]:
+        """Return whether each one lags."""
+        probes = await self._collect_probes()
+        return {name: x.is_lagging for name, x in probes.items() if x.role == "follower"}
 
     async def collect_follower_reports(self) -> FollowerReports:
         probes = await self._collect_probes()

@@ -218,6 +218,7 @@ class _ApiServer:
             tasks.start(self._forwarder.access_recorder.run())
         else:
             collect_reports = local.collect_follower_reports
+            await driver.standby.record_reports(await collect_reports())  # Before the first load.
             tasks.start(
                 poll_followers(driver.standby, lambda: driver.has_current_replica, collect_reports)
             )

@@ -24,16 +24,19 @@ MIN_HANDOVER_SECONDS = 30.0
 MAX_HANDOVER_SECONDS = 3600.0
 
 
-def is_handover_useful(config: NodeConfig, leaders: list[str], followers: set[str]) -> bool:
-    """Whether this node leads too many of the logs, and the cell's first choice follows."""
+def is_handover_useful(config: NodeConfig, leaders: list[str], followers: dict[str, bool]) -> bool:
+    """Whether this node leads too many of the logs, and the cell's first choice is at the head.
+
+    `followers` says whether each one lags.
+    """
     names = [node.name for node in config.cluster.coordinators]
     max_count = math.ceil(len(leaders) / (len(followers) + 1))
     is_overloaded = leaders.count(config.name) > max_count
-    return is_overloaded and list_preferred_leaders(names, config.cell)[0] in followers
+    return is_overloaded and followers.get(list_preferred_leaders(names, config.cell)[0]) is False
 
 
 async def hand_over_to_preferred_leader(
-    driver: Driver, config: NodeConfig, list_followers: Callable[[], Awaitable[set[str]]]
+    driver: Driver, config: NodeConfig, list_followers: Callable[[], Awaitable[dict[str, bool]]]
 ) -> None:
     """A machine that returns would otherwise lead nothing."""
     timeout, useful_seconds = Backoff(MIN_HANDOVER_SECONDS, MAX_HANDOVER_SECONDS), 0.0

@@ -1,6 +1,7 @@
 """Drives one replica: follow the log, take over from a silent leader, and lead."""
 
 import asyncio
+import contextlib
 import logging
 import math
 import time
@@ -32,6 +33,8 @@ POLL_INTERVAL_SECONDS = 0.08
 # After a read that showed progress. Each read costs the cluster about 7 ms of CPU.
 PROGRESS_POLL_INTERVAL_SECONDS = 0.2
 HEAD_POLL_INTERVAL_SECONDS = 0.5  # Of a follower without a replica.
+# A node catches up on one large cell at a time, unless a cell's log has stood still for this long.
+URGENT_LOAD_SECONDS = 0.9
 # A failover is in progress when a quorum answers but the log has stood still for
 # stalled_log_seconds, and for this many takeover timeouts afterwards, in which the workers link to
 # the new leader.
@@ -62,8 +65,13 @@ class Driver:
         log: ReplicatedLog,
         on_state_discarded: Callable[[], None] = lambda: None,
         check_coordinator: CoordinatorCheck | None = None,
+        lock_load: Callable[[], contextlib.AbstractContextManager[None]] = contextlib.nullcontext,
     ) -> None:
-        """on_state_discarded is called before each load. Only a collection frees the old state."""
+        """on_state_discarded is called before each load. Only a collection frees the old state.
+
+        Entering lock_load() raises LomaraError while another cell's follower on this node has it.
+        """
+        self._lock_load, self._load_lock = lock_load, contextlib.ExitStack()
         self._on_state_discarded = on_state_discarded
         self._config = config
         self._log = log
@@ -86,6 +94,7 @@ class Driver:
         self.leader: str | None = None  # None while there is no quorum.
         # Whether the state is committed, and has reached the log's head since it was loaded.
         self.is_current_follower = False
+        self.is_lagging = True  # Its last read ended before the log's head.
         self.is_passive = False  # It has an empty state, and reads only the log's head.
         self.upgrade = Upgrade(config)
 
@@ -168,7 +177,7 @@ class Driver:
     async def run(self) -> None:
         while True:
             try:
-                if not self._must_replay():
+                if self.standby.is_enabled or self.standby.has_reports:
                     await self._watch_head()
                 await self._load()
                 epoch, clock_origin = await self._follow()
@@ -183,7 +192,8 @@ class Driver:
                 await self._avoid_corrupt_member(error)
                 continue
             finally:
-                self.is_current_follower = False
+                self.is_current_follower, self.is_lagging = False, True
+                self._load_lock.close()
             logger.info("leading", extra={"epoch": epoch, "index": self._index})
             self._term = Term(
                 self._config, self._log, self.controller, self._snapshots, clock_origin
@@ -194,22 +204,25 @@ class Driver:
             except LeadershipLost as error:
                 logger.warning("leadership lost: %s", error)
             self.leader = self._term = None
+            self._record_replica()
 
     def _must_replay(self) -> bool:
         return self.standby.must_replay(self.is_current_follower, asyncio.get_running_loop().time())
 
     async def _watch_head(self) -> None:
-        """Discard the replica, and return once this follower needs one."""
-        logger.info("another follower is the standby")
+        """Discard the replica, and return once this follower needs one and may load it."""
+        logger.info("following without a replica")
         self.controller = self._create_controller()
         self._on_state_discarded()
         self.is_passive = self.standby.is_enabled = True
         get_time, timing = asyncio.get_running_loop().time, self._config.timing
         position, progress_time = (-1, -1), get_time()
-        while not self._must_replay():
+        while True:
             read_time = get_time()
             try:
                 head = await self._log.read_head()
+            except LogCorrupt:
+                raise
             except LomaraError:
                 self.leader, progress_time, self._failover_end_time = None, get_time(), -math.inf
             else:
@@ -222,9 +235,23 @@ class Driver:
                 else:
                     timeout = self._takeover.get_seconds(time.monotonic())
                     self._failover_end_time = read_time + FAILOVER_TIMEOUT_COUNT * timeout
+                is_urgent = read_time > progress_time + URGENT_LOAD_SECONDS
+                if self._must_replay() and (self._try_lock_load() or is_urgent):
+                    break
             await asyncio.sleep(HEAD_POLL_INTERVAL_SECONDS)
         self.is_passive = False
         logger.info("becoming the standby")
+
+    def _try_lock_load(self) -> bool:
+        try:
+            self._load_lock.enter_context(self._lock_load())
+        except (LomaraError, OSError):
+            return False
+        return True
+
+    def _record_replica(self) -> None:
+        state = self.controller.state
+        self.standby.record_state(len(state.boxes), self._config.name in state.draining_nodes)
 
     async def _avoid_corrupt_member(self, error: Exception) -> None:
         self.leader, self.is_current_follower, self._has_read_corrupt_log = None, False, True
@@ -280,16 +307,15 @@ class Driver:
                     self._probe.record_progress()
                 silence_start_time = max(progress_time, renewal_time)
                 await self._apply_tail(tail)
-                if self._index < tail.head_index:
+                self.is_lagging = self._index < tail.head_index
+                if self.is_lagging:
                     continue
+                self._load_lock.close()
                 if self._has_read_corrupt_log:
                     self._log.request_member_repair()
                 self._gap_index, self._has_read_corrupt_log = None, False
-                state = self.controller.state
-                self.is_current_follower = 0 < tail.epoch == state.epoch
-                self.standby.record_state(
-                    len(state.boxes), self._config.name in state.draining_nodes
-                )
+                self.is_current_follower = 0 < tail.epoch == self.controller.state.epoch
+                self._record_replica()
                 self.standby.has_resigned = self._get_resignation_delay_seconds(tail.epoch) > 0
                 timeout = self._takeover.get_seconds(time.monotonic())
                 if read_time > progress_time + timing.stalled_log_seconds:

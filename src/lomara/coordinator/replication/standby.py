@@ -77,6 +77,11 @@ class StandbySelector:
             if report and name != self._config.name
         }
 
+    @property
+    def has_reports(self) -> bool:
+        """Whether another follower has found the cell large."""
+        return bool(self._reports)
+
     def has_predecessor(self, is_current: bool) -> bool:
         """Whether another follower is the standby. A current one waits until that one is too."""
         return any(

@@ -33,6 +33,8 @@ def _iterate_deliverable_boxes(
 
 def list_blocked_leases(state: ClusterState, job: Job) -> list[Lease]:
     """Return those whose update waits for the other boxes of an earlier sum."""
+    if not state.gateway_sites:
+        return []
     return [x for x in get_job_leases(state, job) if x.missing_boxes and x.decision == "open"]
 
 
