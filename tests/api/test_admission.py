@@ -103,6 +103,20 @@ async def test_backlog_of_frames_leaves_grants_about_half_of_the_time(monkeypatc
     assert 0.45 < leader.served.count("step") / len(leader.served) < 0.65
 
 
+async def test_grants_yield_to_a_lasting_backlog_of_most_workers(monkeypatch):
+    monkeypatch.setattr(term_module, "MAX_BACKLOG_SECONDS", 0.0)
+    leader = SaturatedLeader(monkeypatch, EndlessController)
+
+    async def serve_worker(name):
+        for _ in range(FRAMES_PER_LINK):
+            await leader.term.wait_for_worker_capacity(name, 0)
+            leader.term.submit(lambda _: leader.served.append(name))
+
+    await leader.run_until_done(asyncio.gather(*map(serve_worker, range(LINK_COUNT))))
+
+    assert 0.1 < leader.served.count("step") / len(leader.served) < 0.4
+
+
 async def test_end_of_term_releases_waiting_links(monkeypatch):
     leader = SaturatedLeader(monkeypatch)
     leader.is_deposed = True

@@ -13,8 +13,15 @@ from lomara.aggregator.report_queue import MAX_REPORTS_PER_FRAME
 from lomara.config import load_node_config
 from lomara.coordinator.links.acceptance import create_follower_response
 from lomara.coordinator.replication import driver
+from lomara.coordinator.replication.join_window import MAX_COUNT
 from lomara.leadership.round_trips import RoundTripMonitor
-from lomara.protocol.link import FAILOVER_HEADER, NO_LEADER_HEADER, BoxLeft, WorkerInfo
+from lomara.protocol.link import (
+    FAILOVER_HEADER,
+    NO_LEADER_HEADER,
+    BoxLeft,
+    SpoolChanged,
+    WorkerInfo,
+)
 from lomara.protocol.timing import DEFAULT_TIMING
 from lomara.testing.api_cluster import AGGREGATORS, COORDINATORS, wait_until
 
@@ -93,6 +100,17 @@ async def test_worker_echoes_no_time_until_its_large_backlog_is_committed(worker
     assert {frame.order_time for frame in report_frames if frame.reports} == {None}
     report_frames.clear()
     await wait_until(lambda: any(frame.order_time is not None for frame in report_frames))
+
+
+async def test_report_overtakes_departures_beyond_the_leaders_window(worker, report_frames):
+    for index in range(5 * MAX_COUNT):
+        worker.link.send_report(BoxLeft(f"box{index}", index, 0.0))
+    worker.link.send_report(expected := SpoolChanged(1))
+
+    await wait_until(lambda: sum(len(x.reports) for x in report_frames) > 5 * MAX_COUNT)
+
+    assert [x for frame in report_frames for x in frame.reports].index(expected) == 0
+    assert max(len(frame.reports) for frame in report_frames) <= MAX_COUNT + 1
 
 
 async def test_worker_keeps_its_quorum_through_a_slow_failover(api_cluster, worker, monkeypatch):

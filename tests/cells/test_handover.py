@@ -1,0 +1,34 @@
+"""Which coordinator a cell's leader yields to, and which process a busy machine prefers."""
+
+import asyncio
+import os
+from types import SimpleNamespace
+
+import pytest
+
+from lomara.coordinator.cells.leaders import is_handover_useful
+from lomara.coordinator.replication import priority
+from lomara.testing.waiting import wait_until_async
+
+CLUSTER = SimpleNamespace(coordinators=[SimpleNamespace(name=x) for x in "abc"], cell_count=3)
+CONFIG = SimpleNamespace(name="b", cell=0, cluster=CLUSTER)
+
+
+@pytest.mark.parametrize("is_lagging", [False, True])
+def test_leader_yields_only_to_a_coordinator_that_has_caught_up(is_lagging):
+    followers = {"a": is_lagging, "c": False}
+
+    assert is_handover_useful(CONFIG, ["b", "b", "c"], followers) != is_lagging
+
+
+async def test_coordinator_has_a_lower_niceness_only_while_it_leads(monkeypatch):
+    values, driver = [0], SimpleNamespace(is_leader=True)
+    monkeypatch.setattr(priority, "CHECK_INTERVAL_SECONDS", 0.001)
+    monkeypatch.setattr(os, "getpriority", lambda *_: values[-1])
+    monkeypatch.setattr(os, "setpriority", lambda _, pid, value: values.append(value))
+    task = asyncio.create_task(priority.prioritize_leader(driver, CONFIG))
+
+    await wait_until_async(lambda: values[-1] == priority.LEADER_NICENESS, 30)
+    driver.is_leader = False
+    await wait_until_async(lambda: values[-1] == 0, 30)
+    task.cancel()
