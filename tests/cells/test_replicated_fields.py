@@ -25,7 +25,7 @@ ROOT_FIELDS = {
     Task: "changes site_metrics splits dominant_box was_paused rankings initial_digest "
     "has_replaced_trunk initial_weight is_released archives parent stop_version "
     "stopping_start_version evaluation_record is_optimizer_reset",
-    Round: "due_time duplicate_count awaited_cells",
+    Round: "due_time duplicate_count awaited_cells packed_parts",
 }
 
 

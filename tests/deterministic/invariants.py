@@ -2,9 +2,12 @@
 
 from collections import Counter
 
+from msgspec.structs import replace
+
 from lomara.core.jobs.demand import compute_demand
 from lomara.core.jobs.dormancy import is_dormant
 from lomara.core.leases.states import QUEUED_STATES
+from lomara.core.rounds.packed_parts import unpack_parts
 from lomara.core.state import ClusterState, Job
 from lomara.core.updates.limits import MAX_REJECTION_COUNT
 from lomara.core.updates.norm_sample import MAX_SAMPLE_SIZE
@@ -86,6 +89,7 @@ def _validate_jobs(state: ClusterState) -> None:
             for name, number in keys:
                 assert name in job.tasks
                 assert box not in state.tasks[name].open_evaluations[number].held
+        job = _unpack_sealed_round(job)
         for current in filter(None, (job.open_round, job.sealed_round)):
             counted = [entry for entry in current.entries if not entry.is_outlier]
             assert {entry.lease.partition(":")[0] for entry in counted} <= current.boxes
@@ -99,6 +103,15 @@ def _validate_jobs(state: ClusterState) -> None:
         _validate_staleness(state, job)
         if job.sealed_round:
             _validate_sealed_round(state, job)
+
+
+def _unpack_sealed_round(job: Job) -> Job:
+    """Return a copy whose sealed round has the entries and boxes of its packed parts."""
+    if not (sealed := job.sealed_round) or not sealed.packed_parts:
+        return job
+    sealed = replace(sealed, entries=list(sealed.entries), boxes=set(sealed.boxes))
+    unpack_parts(sealed)
+    return replace(job, sealed_round=replace(sealed, duplicate_count=0))
 
 
 def _validate_sealed_round(state: ClusterState, job: Job) -> None:

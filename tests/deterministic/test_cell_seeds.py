@@ -6,6 +6,7 @@ import pytest
 
 from deterministic.cell_cluster import CellCluster
 from deterministic.cluster import run_seed
+from lomara.core.rounds import packed_parts
 
 pytestmark = pytest.mark.slow
 
@@ -13,7 +14,9 @@ SEED_COUNT = 30 if os.environ.get("CI") else 6
 
 
 @pytest.mark.parametrize("seed", range(SEED_COUNT))
-def test_promises_hold_while_either_side_fails_after_each_step(seed):
+def test_promises_hold_while_either_side_fails_after_each_step(seed, monkeypatch):
+    if seed % 3 == 0:
+        monkeypatch.setattr(packed_parts, "MIN_PACKED_ENTRY_COUNT", 1)
     cluster = run_seed(seed, seed % 2 == 1, CellCluster)
 
     assert cluster.step_fault_counts

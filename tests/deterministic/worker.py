@@ -16,6 +16,7 @@ from lomara.coordinator.links.handler import serve_link
 from lomara.protocol import link
 from lomara.protocol.box import Heartbeat, NoAnswer, SetSlices
 from lomara.protocol.errors import LomaraError
+from lomara.protocol.manifests import encode_manifests
 from lomara.protocol.values import Blob
 
 
@@ -319,5 +320,5 @@ class Worker:
         blob = await self._store(total)
         members = inputs.members if len(inputs.members) > 1 else []
         models = [await self._store(total) for _ in members]
-        manifest, state = await self._store(order.manifest), await self._store({})
+        manifest, state = await self._store(encode_manifests(order)[0]), await self._store({})
         return link.RoundAggregated(inputs.job, inputs.round_id, blob, 1.0, models, manifest, state)

@@ -10,6 +10,7 @@ from support.scenario import WORKER, Scenario
 from lomara.core import commands
 from lomara.core.context import Context
 from lomara.core.observer import StateObserver
+from lomara.core.rounds.packed_parts import list_entries
 from lomara.core.state import ClusterState
 from lomara.leadership.cells.links import CellLinks
 from lomara.leadership.formats import decode_snapshot, encode_snapshot
@@ -113,7 +114,7 @@ class Cells:
         assert not sealed.awaited_cells
         self.root.report(self.root.create_aggregation_report(task))
         self.exchange()
-        return sorted(entry.lease for entry in sealed.entries)
+        return sorted(entry.lease for entry in list_entries(sealed))
 
     def publish(self, task="task"):
         self.exchange()

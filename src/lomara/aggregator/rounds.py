@@ -366,9 +366,10 @@ class RoundAggregator:
         patch = None
         if result.rounding and next_model is result.model:  # A patch cannot change the header.
             patch = result.rounding.patch
+        is_derived = order.member_table or order.packed_entries
         manifests = await run_computation(
             context.compute_threads,
-            math.inf if order.member_table else len(order.manifest) * len(inputs.members),
+            math.inf if is_derived else len(order.manifest) * len(inputs.members),
             partial(_create_manifests, order, result.rounding),
         )
         model, manifest, next_state, patch_blob = await asyncio.gather(

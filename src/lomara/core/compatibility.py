@@ -47,6 +47,11 @@ def keeps_reopened_metrics(state: ClusterState) -> bool:
     return _has_version_5(state)
 
 
+def packs_parts(state: ClusterState) -> bool:
+    """Whether a cell's part may have packed_entries, and so an AggregateRound."""
+    return _has_version_5(state)
+
+
 # Evaluations and the best version.
 
 

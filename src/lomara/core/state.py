@@ -30,8 +30,9 @@ from lomara.protocol.clock import ClusterClock, get_cluster_clock
 from lomara.protocol.errors import ErrorCode
 from lomara.protocol.identifiers import FIRST_HISTORY_ID, UNASSIGNED_TASK_ID
 from lomara.protocol.limits import NormExcess
-from lomara.protocol.link import MemberWeight, WorkerInfo
+from lomara.protocol.link import WorkerInfo
 from lomara.protocol.member_table import MemberTable
+from lomara.protocol.packed_entries import ManifestEntry as ManifestEntry
 from lomara.protocol.patches import INITIAL_PATCH_COUNT
 from lomara.protocol.quantization import Quantization, QuantizedRounds
 from lomara.protocol.resources import Resources
@@ -176,19 +177,15 @@ class ReceiptArchive(Record):
     forgotten_sequences: dict[int, int] = field(default_factory=dict)
 
 
-class ManifestEntry(Struct, gc=False, omit_defaults=True):
-    """One update of a round. Its delta enters the mean as `weight` over the total weight."""
+class PackedEntries(Record):
+    """The entries of a cell's part, and what the root's rules read of them."""
 
-    lease: str
-    sample_count: int
-    staleness: int
-    weight: float
-    is_outlier: bool = False  # Its weight is reduced. Only a migration sets it.
-    bundle: str | None = None  # The digest of the code that trained it.
-    members: dict[str, MemberWeight] | None = None  # As in its Update, at cluster version 4.
-    undiscounted_weight: float = 0.0  # The Update's weight, if that has `members`.
-    base_version: int = -1  # Never the default, so that every manifest has it.
-    work_fraction: float = 1.0  # As in its Update, within its lease's bounds.
+    data: bytes  # From pack_entries.
+    update_count: int
+    box_count: int
+    max_box_weight: float
+    effective_count: float  # From count_effective_updates.
+    totals: list[ManifestEntry]  # By base version: its weight, and its mean work_fraction.
 
 
 class Sum(Record):
@@ -278,6 +275,13 @@ class Round(Struct):
     sum_metrics: dict[str, RoundMetrics] = {}  # By the blob ID of each of this cell's sums.
     base_metrics: dict[str, dict[int, BaseMetrics]] = {}  # By task, then base version.
     member_table: MemberTable | None = None  # The `members` of the entries' updates, if any.
+    # In the root: the parts whose updates are in neither `entries` nor `boxes`, each with the index
+    # in `entries` at which it belongs. A round that has any has no member weights.
+    packed_parts: tuple[tuple[int, PackedEntries], ...] = ()
+
+    @property
+    def update_count(self) -> int:
+        return len(self.entries) + sum(packed.update_count for _, packed in self.packed_parts)
 
     @property
     def all_sites(self) -> set[str]:

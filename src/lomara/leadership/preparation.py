@@ -195,7 +195,7 @@ class RoundPreparer:
     def _can_prepare(self, job: Job, source: Round) -> bool:
         return (
             self.is_enabled
-            and len(source.entries) <= MAX_PREPARED_UPDATE_COUNT
+            and source.update_count <= MAX_PREPARED_UPDATE_COUNT
             and has_short_rounds(self._state, job)
         )
 

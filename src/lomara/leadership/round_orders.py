@@ -21,6 +21,7 @@ from lomara.core.rounds.learning_rates import (
     set_default_learning_rate,
 )
 from lomara.core.rounds.normalization import compute_work_scale
+from lomara.core.rounds.packed_parts import list_weighted_entries
 from lomara.core.rounds.statistics import plan_statistics
 from lomara.core.state import ClusterState, Job, Round
 from lomara.core.tasks.frozen import find_job_frozen
@@ -58,7 +59,8 @@ def create_aggregation(
 ) -> AggregateRound:
     state_id = job.optimizer_state_id
     optimizer, variance_tensors = get_optimizer(state, job)
-    staleness = compute_recent_staleness(optimizer, job.recent_staleness, sealed.entries)
+    entries = list_weighted_entries(sealed)
+    staleness = compute_recent_staleness(optimizer, job.recent_staleness, entries)
     manifest = {
         "format_version": MANIFEST_FORMAT_VERSION,
         "total_weight": sealed.total_weight,
@@ -66,7 +68,7 @@ def create_aggregation(
     }
     if noise_deviation := compute_noise_deviation(state, job, sealed):
         manifest["noise_deviation"] = noise_deviation
-    if (work_scale := compute_work_scale(sealed.entries)) != 1:
+    if (work_scale := compute_work_scale(entries)) != 1:
         manifest["work_scale"] = work_scale
     weights = HeadWeights(sealed, job.tasks)
     statistics = plan_statistics(state, job, sealed, weights)
@@ -88,10 +90,11 @@ def create_aggregation(
         patch_bits=patch_bits,
         has_keyframe=job.keyframe_id is not None,
         work_scale=work_scale,
-        mean_staleness=compute_mean_staleness(sealed.entries) if patch_bits else 0.0,
+        mean_staleness=compute_mean_staleness(entries) if patch_bits else 0.0,
         has_unknown_variances=state.tasks[job.tasks[0]].info.has_unknown_statistics,
         tensor_orders=list_tensor_orders(state.tasks[name].spec for name in job.tasks),
         member_table=None if weights.matrix is None else pack_matrix(job.tasks, weights.matrix),
+        packed_entries=tuple(packed.data for _, packed in sealed.packed_parts),
     )
     if patch_bits and job.leased_model_id and copies_versions_as_patches(state):
         order.patch_base = get_blob(state, job.leased_model_id)

@@ -589,7 +589,7 @@ class AggregateRound(Tagged, tag="MergeRound"):
     optimizer: OptimizerSpec
     optimizer_state: Blob | None
     optimizer_members: list[Member]  # Whose tensor names optimizer_state uses.
-    manifest: bytes  # Stored as it is, unless member_table is set.
+    manifest: bytes  # Stored as it is, without member_table and packed_entries.
     variance_tensors: tuple[str, ...] = ()  # Patterns, among the optimizer's buffer_tensors.
     noise_deviation: float = 0.0  # Of the Gaussian noise to add to each element of the total.
     head_rules: dict[str, HeadRules] | None = None  # By task.
@@ -608,6 +608,7 @@ class AggregateRound(Tagged, tag="MergeRound"):
     # The model to which the patch applies. None: some worker may not accept PutPatchedBlob.
     patch_base: Blob | None = None
     packs_residuals: bool = False  # Every worker reads an optimizer state of format 2.
+    packed_entries: tuple[bytes, ...] = ()  # From pack_entries. It adds them to `manifest`.
 
 
 class PrepareRound(Tagged):

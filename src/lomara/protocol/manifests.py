@@ -5,10 +5,16 @@ from typing import Any
 import msgspec
 
 from lomara.protocol.link import AggregateRound
+from lomara.protocol.packed_entries import unpack_entries
 
 
 def encode_manifests(order: AggregateRound) -> list[bytes]:
     """Return one manifest per member, or one for all. With a member_table, this takes seconds."""
+    if order.packed_entries:
+        manifest = msgspec.json.decode(order.manifest)
+        for data in order.packed_entries:
+            manifest["updates"] += unpack_entries(data)
+        return [msgspec.json.encode(manifest)]
     if (table := order.member_table) is None:
         return [order.manifest, *order.other_manifests]
     trunk = msgspec.json.decode(order.manifest)

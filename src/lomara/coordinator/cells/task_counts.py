@@ -12,6 +12,7 @@ from lomara.coordinator.api.stalls import find_blocking_rejections
 from lomara.coordinator.cells.shares import CellShare, merge_shares
 from lomara.core.cells.state import RoundCount
 from lomara.core.jobs.demand import get_open_version
+from lomara.core.rounds.packed_parts import list_entries
 from lomara.core.rounds.sealing import count_open_updates
 from lomara.core.site_state import get_record_key
 from lomara.core.state import Job, Task
@@ -108,7 +109,7 @@ def _count_task(call: Call, task: Task) -> TaskCounts:
         load=_measure_load(call.controller, task),
         latest_version=latest_version,
         pending_leases={
-            number: [entry.lease for entry in item.entries]
+            number: [entry.lease for entry in list_entries(item)]
             for number, item in rounds.items()
             if item is not None
         },

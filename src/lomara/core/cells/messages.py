@@ -22,6 +22,7 @@ from lomara.core.state import (
     BoxSamples,
     ManifestEntry,
     Mean,
+    PackedEntries,
     ReceiptArchive,
     SiteMeans,
     StoredPatch,
@@ -163,6 +164,7 @@ class ExtendedRoundPart(RoundPart):
     base_metrics: dict[str, dict[int, BaseMetrics]]
     member_table: MemberTable | None
     box_samples: dict[str, BoxSamples]
+    packed_entries: PackedEntries | None = None  # Instead of `entries`.
 
 
 class PanelChanged(Tagged):

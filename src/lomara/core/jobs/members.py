@@ -12,6 +12,7 @@ from lomara.core.rounds.learning_rates import (
     compute_recent_staleness,
     set_default_learning_rate,
 )
+from lomara.core.rounds.packed_parts import list_weighted_entries
 from lomara.core.state import ClusterState, Job, Round, Task
 from lomara.protocol.link import HeadRules, Update
 from lomara.protocol.tasks import HeadPatterns, OptimizerSpec, TaskSpec
@@ -56,7 +57,8 @@ def _has_own_steps(state: ClusterState, job: Job, weights: HeadWeights) -> bool:
 
 def record_staleness(state: ClusterState, job: Job, sealed: Round, weights: HeadWeights) -> None:
     """Call when `sealed` is published."""
-    staleness = compute_recent_staleness(job.spec.optimizer, job.recent_staleness, sealed.entries)
+    entries = list_weighted_entries(sealed)
+    staleness = compute_recent_staleness(job.spec.optimizer, job.recent_staleness, entries)
     if _has_own_steps(state, job, weights):
         means = zip(job.tasks, weights.compute_mean_staleness(), strict=True)
         heads = {name: _compute_head_staleness(job, name, mean) for name, mean in means}

@@ -3,13 +3,13 @@
 from collections.abc import Sequence
 from statistics import fmean
 
+from lomara.core.rounds.packed_parts import count_effective_entries
 from lomara.core.state import Box, ClusterState, Job, Lease, Round
 from lomara.protocol.box import Release
 from lomara.protocol.quantization import (
     Quantization,
     QuantizedRounds,
     choose_rate,
-    count_effective_updates,
     create_quantization,
 )
 from lomara.protocol.tasks import ModelInfo, QuantizedSize, TaskSpec
@@ -71,10 +71,10 @@ def refresh_quantization(job: Job) -> None:
 
 def record_round_weights(job: Job, published: Round) -> None:
     """The count falls at once and rises slowly, so the default rate rarely changes."""
-    if (rounds := job.quantized_rounds) is None or not published.entries:
+    if (rounds := job.quantized_rounds) is None or not published.update_count:
         return
-    count = count_effective_updates([entry.weight for entry in published.entries])
-    weight = published.total_weight / len(published.entries)
+    count = count_effective_entries(published)
+    weight = published.total_weight / published.update_count
     if rounds.update_count:
         weights = (1 - _ROUND_WEIGHT, _ROUND_WEIGHT)
         count = min(count, fmean((rounds.update_count, count), weights))

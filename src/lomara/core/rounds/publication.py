@@ -63,7 +63,7 @@ def publish_round(context: Context, report: RoundAggregated) -> None:
             size=file.size,
             model_id=add_blob(state, model),
             manifest_id=add_blob(state, manifest),
-            update_count=len(sealed.entries),
+            update_count=sealed.update_count,
             due_time=sealed.due_time,
             publish_time=state.time,
             node=state.leader,

@@ -14,6 +14,7 @@ from lomara.core.jobs.inputs import list_pending_rounds
 from lomara.core.leases.lifecycle import get_job_leases, revoke_lease
 from lomara.core.rounds.head_weights import HeadWeights, append_member_rows, read_stored_rows
 from lomara.core.rounds.metrics import copy_sum_metrics
+from lomara.core.rounds.packed_parts import list_entries
 from lomara.core.rounds.sealing import create_round
 from lomara.core.rounds.staleness import decrement_staleness
 from lomara.core.state import ClusterState, Job, ManifestEntry, Round, Sum
@@ -40,8 +41,9 @@ def list_sum_groups(job: Job) -> list[SumGroup]:
     for pending in list_pending_rounds(job):
         # The sums that an earlier release stored have no update_count. They precede the others,
         # and form one group.
+        entries = list_entries(pending)
         counted_sums = [item for item in pending.sums if item.update_count]
-        start_index = len(pending.entries) - sum(item.update_count for item in counted_sums)
+        start_index = len(entries) - sum(item.update_count for item in counted_sums)
         spans = []
         if other_sums := [item for item in pending.sums if not item.update_count]:
             weight = pending.total_weight - sum(item.weight for item in counted_sums)
@@ -52,7 +54,7 @@ def list_sum_groups(job: Job) -> list[SumGroup]:
             start_index = end_index
         rows = read_stored_rows(pending, job.tasks)
         groups += (
-            SumGroup(sums, pending.entries[span], weight, None if rows is None else rows[span])
+            SumGroup(sums, entries[span], weight, None if rows is None else rows[span])
             for sums, span, weight in spans
         )
     return groups

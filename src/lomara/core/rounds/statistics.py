@@ -7,6 +7,7 @@ from lomara.core.blobs import get_blob
 from lomara.core.jobs.demand import get_latest_version, get_open_version
 from lomara.core.leases.lifecycle import get_base_version, get_job_leases
 from lomara.core.rounds.head_weights import HeadWeights
+from lomara.core.rounds.packed_parts import list_weighted_entries
 from lomara.core.state import ClusterState, Job, Round, Task
 from lomara.core.tasks.retention import list_versions
 from lomara.protocol.statistics import BaseWeights, StatisticsPlan
@@ -20,7 +21,7 @@ def plan_statistics(
     if not job.may_have_statistics:
         return None
     latest_version = get_latest_version(state, job)
-    base_weights = _sum_weights((entry.base_version, entry.weight) for entry in sealed.entries)
+    base_weights = _sum_weights((x.base_version, x.weight) for x in list_weighted_entries(sealed))
     later_bases = _find_later_bases(state, job)
     available = {latest_version}
     if job.optimizer_state_id is not None:

@@ -1,16 +1,14 @@
 """What differential privacy changes in a task's rounds. docs/privacy.md has the guarantee."""
 
-from collections import defaultdict
-
 from msgspec.structs import replace
 
 from lomara.core.cells.state import Reopening
 from lomara.core.context import Context
 from lomara.core.jobs.demand import refresh_demand
+from lomara.core.rounds.packed_parts import list_entries, sum_box_weights
 from lomara.core.rounds.reopening import rebuild_round
 from lomara.core.state import ClusterState, Job, Round
 from lomara.protocol.tasks import PrivacyBudget
-from lomara.protocol.values import parse_lease_id
 
 
 def compute_noise_deviation(state: ClusterState, job: Job, sealed: Round) -> float:
@@ -22,9 +20,7 @@ def compute_noise_deviation(state: ClusterState, job: Job, sealed: Round) -> flo
     budget = state.tasks[job.tasks[0]].info.privacy
     if budget is None or job.spec.privacy is None:
         return 0.0
-    weights: defaultdict[str, float] = defaultdict(float)
-    for entry in sealed.entries:
-        weights[parse_lease_id(entry.lease)[0]] += entry.weight
+    weights = sum_box_weights(list_entries(sealed))
     return budget.noise_multiplier * job.spec.privacy.clip_norm * max(weights.values())
 
 

@@ -208,6 +208,8 @@ def find_dominant_boxes(
     state: ClusterState, source: Round, weights: HeadWeights
 ) -> dict[str, DominantBox]:
     """Return, by task, the box with more than half of its weight in a round of several boxes."""
+    if source.packed_parts:  # The root unpacks them if a box may be dominant.
+        return {}
     names, totals = weights.sum_by_key(entry.lease.rpartition(":")[0] for entry in source.entries)
     boxes: dict[str, DominantBox] = {}
     if len(names) < 2:

@@ -7,6 +7,7 @@ from msgspec.structs import asdict, replace
 
 from lomara.core.commands import AddCell, AssignSite, ChangeTask, SetWeight, SubmitTask
 from lomara.core.jobs.inputs import list_pending_rounds
+from lomara.core.rounds.packed_parts import list_entries
 from lomara.core.state import Round
 from lomara.leadership.controller import Controller
 from lomara.protocol import link
@@ -273,7 +274,7 @@ class Simulator:
             published, tasks, number = self._sealed_rounds.pop(round_id)
             if state.tasks[tasks[0]].versions[-1].number < number:
                 continue  # A split has passed the round to its groups.
-            leases = [entry.lease for entry in published.entries]
+            leases = [entry.lease for entry in list_entries(published)]
             for name in tasks:
                 version = state.tasks[name].versions[-1]
                 self._record(
@@ -344,6 +345,10 @@ def _list_pending_leases(cell: VirtualCell) -> dict[str, list[str]]:
     """Return the cell's acknowledged updates that no version includes, by task name."""
     state = cell.controller.state
     return {
-        name: [x.lease for item in list_pending_rounds(state.jobs[task.job]) for x in item.entries]
+        name: [
+            x.lease
+            for item in list_pending_rounds(state.jobs[task.job])
+            for x in list_entries(item)
+        ]
         for name, task in state.tasks.items()
     }

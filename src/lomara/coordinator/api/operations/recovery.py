@@ -113,7 +113,7 @@ def _count_pending_updates(job: Job) -> int:
     """Those of the other cells are from their last reports, or their parts of the sealed round."""
     count = job.open_round.remote
     remote_count = count.box_count + count.extra_update_count if count else 0
-    return remote_count + sum(len(pending.entries) for pending in list_pending_rounds(job))
+    return remote_count + sum(pending.update_count for pending in list_pending_rounds(job))
 
 
 def preview_recovery(call: Call) -> TaskRecovery:
