@@ -66,6 +66,12 @@ class Dispatcher:
         self._priorities[job.index] = job.priority if is_open else 0.0
         self._slow_priorities[job.index] = job.priority * job.slow_box_weight if is_open else 0.0
 
+    def remove_job(self, job: JobState) -> None:
+        """Grant it no further lease. The other jobs keep their indexes."""
+        self._priorities[job.index] = self._slow_priorities[job.index] = 0.0
+        job.index, job.is_open, job.can_publish = -1, False, False
+        self.upcoming_jobs = [other for other in self.upcoming_jobs if other is not job]
+
     def decide_successor(
         self, box: BoxState, ending: HeldLease, can_repeat: bool, end_time: float, now: float
     ) -> tuple[GrantLease, JobState] | None:

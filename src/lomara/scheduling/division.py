@@ -16,6 +16,7 @@ from lomara.core.state import ClusterState
 from lomara.protocol.box import Capacity
 from lomara.protocol.cells import ROOT_CELL
 from lomara.protocol.values import Record
+from lomara.scheduling import policy
 from lomara.scheduling.drf import FloatArray
 from lomara.scheduling.jobs import JobState
 from lomara.scheduling.planner import Planner
@@ -25,6 +26,10 @@ from lomara.scheduling.scheduler import Scheduler
 # A cell's sample has about this many of the boxes that hold each dataset, or all of them.
 SAMPLE_SIZE_PER_DATASET = 1000
 MERGE_SECONDS = 1.0  # The least cluster time between two merges of the samples.
+# Real seconds between two samples of a cell's boxes: for each box, and at most. A sample's cost
+# stops growing at a few thousand boxes.
+SAMPLE_SECONDS_PER_BOX = 0.002
+MAX_SAMPLE_SECONDS = 15.0
 FITTING_ITERATION_COUNT = 50
 _EPSILON = 1e-9
 
@@ -64,6 +69,32 @@ def sample_fleet(fleet: FleetSnapshot) -> FleetSample:
         fleet.downlinks[indexes].tolist(),
         (1 / probabilities[is_sampled]).tolist(),
     )
+
+
+def compute_sample_seconds(state: ClusterState) -> float:
+    """Return the real seconds between two samples of a cell's boxes."""
+    return min(SAMPLE_SECONDS_PER_BOX * len(state.boxes), MAX_SAMPLE_SECONDS)
+
+
+class FleetSampler:
+    """Samples the snapshots of a cell's planner, which also takes one when a job leaves."""
+
+    def __init__(self, state: ClusterState) -> None:
+        self._state = state
+        self._snapshot: FleetSnapshot | None = None  # The last one that was sampled.
+        self._next_sample_time = 0.0
+
+    def take_new_sample(self, scheduler: Scheduler) -> FleetSample | None:
+        """A change of few boxes waits for compute_sample_seconds."""
+        snapshot, previous = scheduler.planner.supply_table.fleet, self._snapshot
+        if previous is not None:
+            change_count = abs(snapshot.change_count - previous.change_count)
+            is_due = self._state.time >= self._next_sample_time
+            if change_count <= (0 if is_due else policy.MAX_FLEET_DRIFT * len(previous.uplinks)):
+                return None
+        self._snapshot = snapshot
+        self._next_sample_time = self._state.get_time_after(compute_sample_seconds(self._state))
+        return sample_fleet(snapshot)
 
 
 class SampledFleet:
@@ -126,7 +157,7 @@ class ClusterPlanner:
         self._samples: dict[int, FleetSample] = {}
         self._has_new_sample = False
         self._next_merge_time = 0.0
-        self._own_snapshot: FleetSnapshot | None = None
+        self._own_sampler = FleetSampler(state)
         self._source_jobs: object = None  # The scheduler's list, which each change replaces.
         self._jobs: dict[str, JobState] = {}
 
@@ -143,10 +174,11 @@ class ClusterPlanner:
     def advance(self, scheduler: Scheduler) -> None:
         """Follow the root's own scheduler, and take one step of the solution."""
         state = self._state
-        if (snapshot := scheduler.planner.supply_table.fleet) is not self._own_snapshot:
-            self._own_snapshot = snapshot
-            self.set_sample(ROOT_CELL, sample_fleet(snapshot))
-        if not self._has_all_samples():
+        if sample := self._own_sampler.take_new_sample(scheduler):
+            self.set_sample(ROOT_CELL, sample)
+        if scheduler.has_removed_job:
+            self.planner.discard_solver()
+        if scheduler.has_removed_job or not self._has_all_samples():
             return
         are_jobs_changed = scheduler.fleet.jobs is not self._source_jobs
         if self._source_jobs is None:

@@ -47,8 +47,8 @@ class SchedulingObserver(StateObserver):
         self.successors = SuccessorPlanner(state)
         self._work_planner = WorkPlanner()
         self._removed_job: JobState | None = None  # The last one, which a split may replace.
-        self._are_jobs_changed = True
-        self._are_jobs_added = False  # Unlike other changes, this leaves the last plan valid.
+        self._are_jobs_changed = True  # The last plan serves until it is restarted.
+        self.has_removed_job = False  # In fleet.jobs. No entitlement changes until the restart.
         self._are_delays_due = False
         self._vanished_slot_count = 0.0
         self._discarded_seconds = 0.0  # Recent slot-seconds that jobs' aborts and changes revoked.
@@ -298,7 +298,7 @@ class SchedulingObserver(StateObserver):
                 state.ledger.clear(now)
             state.totals = state.ledger.get_totals(now)
             self._are_jobs_changed |= state.index >= 0
-        self._are_jobs_added |= is_pending and state.index < 0
+        self._are_jobs_changed |= is_pending and state.index < 0
         is_waiting = is_waiting_for_members(job) or bool(find_unreadable_inputs(self.state, job))
         if is_waiting != state.is_waiting:
             state.is_waiting = is_waiting
@@ -316,12 +316,14 @@ class SchedulingObserver(StateObserver):
 
     def on_job_removed(self, job: Job) -> None:
         if removed := self.jobs.pop(job.name, None):
-            removed.index = -1
+            if removed.index >= 0:
+                self._dispatcher.remove_job(removed)
+                self.planner.discard_solver()
+                self._are_jobs_changed = self.has_removed_job = True
             self._removed_job = removed
             # Its backoffs describe neither a changed spec nor the next job of this name.
             for box in filter(None, map(self.fleet.boxes.get, removed.backoff_boxes)):
                 box.failures.pop(job.name, None)
-        self._are_jobs_changed = True
 
     def on_weights_changed(self) -> None:
         self._are_jobs_changed = True
@@ -350,6 +352,8 @@ class SchedulingObserver(StateObserver):
             job.ledger.load(parent.ledger.save(now, sum(parts[name] for name in tasks)))
             job.is_pending, job.pending_since = True, parent.pending_since
             job.lag_seconds = parent.lag_seconds
+            # Until it is planned, these keep its leases from being displaced.
+            job.priority, job.target_slot_count = parent.priority, parent.target_slot_count
             job.totals, job.discard_times = job.ledger.get_totals(now), parent.discard_times
         if parent and parent.job is job.job:
             job.downloads = parent.downloads

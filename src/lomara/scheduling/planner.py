@@ -113,6 +113,10 @@ class Planner:
         self._solver, self._resume_time = self._solve(is_urgent=True), self._state.time
         self.has_entitlements = False
 
+    def discard_solver(self) -> None:
+        """One of its jobs is removed. The last entitlements serve until restart()."""
+        self._solver = None
+
     def advance_solver(self) -> None:
         budget, now = MAX_STEP_SECONDS, self._state.time
         while self._solver and self.has_pending_step and budget > 0:

@@ -27,9 +27,9 @@ from lomara.scheduling.understatement import update_yielding
 FORMAT_VERSION = 1
 # Lags are updated this often, and DRF and the preferences every SAMPLE_SECONDS.
 REFRESH_SECONDS = 1.0
-# Real seconds. Adding jobs to the plan visits all, so a burst of submissions shares one addition.
-ADDITION_SECONDS_PER_JOB = 0.004
-MAX_ADDITION_SECONDS = 1.0
+# Real seconds between two restarts of the plan. Each visits all jobs, so a burst shares one.
+RESTART_SECONDS_PER_JOB = 0.004
+MAX_RESTART_SECONDS = 1.0
 # One plan() examines at most this many boxes, or steps of a search, without a decision.
 MAX_IDLE_VISIT_COUNT = 100
 # Real seconds for which an idle fleet waits for a merged model.
@@ -61,7 +61,7 @@ class Scheduler(SchedulingObserver):
     ) -> None:
         """`report_error` is called with each exception that the scheduler survives."""
         super().__init__(state, report_error)
-        self._add_timer = ScanTimer(state, ADDITION_SECONDS_PER_JOB, MAX_ADDITION_SECONDS)
+        self._restart_timer = ScanTimer(state, RESTART_SECONDS_PER_JOB, MAX_RESTART_SECONDS)
         self._deferred_jobs: list[JobState] = []
         self._refresh_time = self._next_sample_time = state.time
         self._refreshed_change_count = 0
@@ -163,8 +163,8 @@ class Scheduler(SchedulingObserver):
     def follow(self) -> None:
         """Keep the plan and the lags current. A follower does so too, for when it takes over."""
         now, planner, fleet = self.state.time, self.planner, self.fleet
-        if self._are_jobs_changed or (self._are_jobs_added and self._add_timer.try_start_scan()):
-            self._are_jobs_changed = self._are_jobs_added = False
+        if self._are_jobs_changed and self._restart_timer.try_start_scan():
+            self._are_jobs_changed = self.has_removed_job = False
             for job in self.jobs.values():
                 job.index = -1
             jobs = [job for job in self.jobs.values() if job.is_pending]
@@ -175,6 +175,8 @@ class Scheduler(SchedulingObserver):
             job = self._deferred_jobs.pop()
             job.is_deferred = False
             self._dispatcher.update_job(job, now)
+        if self.has_removed_job:
+            return
         is_due = now >= self._refresh_time + REFRESH_SECONDS
         # While a fleet connects, the entitlements of a moment ago are misleading.
         is_due |= 4 * (fleet.change_count - self._refreshed_change_count) > len(fleet.boxes)
@@ -210,7 +212,7 @@ class Scheduler(SchedulingObserver):
             else:
                 slot_count = sum(planner.slot_counts[name] for name in job.job.tasks)
                 slot_count *= 1 if job.job.spec.max_leases else scale
-            job.set_entitlement(slot_count, now)
+            job.set_entitlement(slot_count * job.is_pending, now)
             self._exposure_seconds += elapsed * job.ledger.slot_count
         if is_sample_due := now >= self._next_sample_time:
             self._record_samples(now)

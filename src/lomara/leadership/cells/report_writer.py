@@ -8,14 +8,8 @@ from lomara.leadership.cells.frames import CellReports, JobReport, NormReport
 from lomara.leadership.cells.reports import JobReporter, create_job_report, create_norm_report
 from lomara.protocol.cells import ROOT_CELL
 from lomara.scheduling.cluster_fleet import KnownBoxes, sample_known_boxes
-from lomara.scheduling.division import sample_fleet
-from lomara.scheduling.requirements import FleetSnapshot
+from lomara.scheduling.division import FleetSampler, compute_sample_seconds
 from lomara.scheduling.scheduler import Scheduler
-
-# Real seconds between two reports of a cell's boxes: for each box, and at most. A report's cost
-# is mostly that of its samples, which stop growing at a few thousand boxes.
-REPORT_SECONDS_PER_BOX = 0.002
-MAX_BOX_REPORT_SECONDS = 15.0
 
 Report = TypeVar("Report")
 
@@ -29,7 +23,7 @@ class ReportWriter:
         self.reporter = JobReporter(state)
         self._jobs: dict[str, JobReport] = {}
         self._norms: dict[str, NormReport] = {}
-        self._fleet: FleetSnapshot | None = None
+        self._sampler = FleetSampler(state)
         self._box_change_count = -1  # Of the fleet, at the last report of its known boxes.
         self._next_box_report_time = 0.0
 
@@ -45,17 +39,14 @@ class ReportWriter:
             for job in self.reporter.iterate_due_jobs()
         }
         norms = {job.name: create_norm_report(job) for job in self.reporter.iterate_due_samples()}
-        reports = CellReports(
+        return CellReports(
             applied_sequence=state.peers[ROOT_CELL].applied_sequence,
             usable_slot_count=scheduler.planner.count_usable_slots() if scheduler else 0.0,
             jobs=self._select_changes(self._jobs, jobs),
             norms=self._select_changes(self._norms, norms),
             known_boxes=self._sample_changed_boxes(scheduler),
+            fleet=self._sampler.take_new_sample(scheduler) if scheduler else None,
         )
-        # The planner takes a new snapshot whenever the fleet has changed enough to solve again.
-        if scheduler and (fleet := scheduler.planner.supply_table.fleet) is not self._fleet:
-            self._fleet, reports.fleet = fleet, sample_fleet(fleet)
-        return reports
 
     def _sample_changed_boxes(self, scheduler: Scheduler | None) -> KnownBoxes | None:
         """A small cell reports a box at once, and a large one less often."""
@@ -65,8 +56,7 @@ class ReportWriter:
         if state.time < self._next_box_report_time:
             return None
         self._box_change_count = scheduler.fleet.change_count
-        interval = min(REPORT_SECONDS_PER_BOX * len(state.boxes), MAX_BOX_REPORT_SECONDS)
-        self._next_box_report_time = state.get_time_after(interval)
+        self._next_box_report_time = state.get_time_after(compute_sample_seconds(state))
         return sample_known_boxes(scheduler.fleet, self._box_table.get_columns())
 
     def _select_changes(
