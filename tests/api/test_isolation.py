@@ -30,7 +30,7 @@ def create_driver(*nodes, site=""):
     for node in nodes:
         info = WorkerInfo(node, node, "", "", "", 0, site=site)
         controller.state.workers[node] = Worker(info, "session")
-    return mock.Mock(is_leader=True, controller=controller)
+    return mock.Mock(is_leader=True, controller=controller, list_unlinked_nodes=list)
 
 
 async def run_checks(monkeypatch, watcher, check_count=CHECK_COUNT, start_check=lambda: None):
@@ -103,6 +103,22 @@ async def test_leader_resigns_if_stores_fail_and_another_node_reaches_a_follower
     await run_checks(monkeypatch, isolation.resign_when_isolated(driver, list_unlinked_nodes))
 
     assert driver.resign.call_count == expected_count
+
+
+@pytest.mark.parametrize("cause", ["late loop", "repeated hello"])
+async def test_slow_leader_does_not_resign_while_its_workers_ask_the_followers(monkeypatch, cause):
+    driver = create_driver("a", "b")
+    add_blob(driver.controller.state, Blob("1-a", "", 1, ["c", "d"]))
+    if cause == "late loop":
+        times = itertools.count(step=2 * isolation.CHECK_INTERVAL_SECONDS)
+        monkeypatch.setattr(isolation, "time", SimpleNamespace(monotonic=times.__next__))
+    else:
+        driver.list_unlinked_nodes = lambda: ["c", "d"]
+    list_unlinked_nodes = mock.AsyncMock(return_value=[(), ("c", "d")])
+
+    await run_checks(monkeypatch, isolation.resign_when_isolated(driver, list_unlinked_nodes))
+
+    driver.resign.assert_not_called()
 
 
 @pytest.mark.parametrize(

@@ -1,11 +1,13 @@
 """The root's division of entitlements and of max_leases."""
 
+from unittest import mock
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
 from support.scheduling import create_boxes, create_task, create_workload
 
-from lomara.core.commands import UpdateTask
+from lomara.core.commands import ChangeTask, UpdateTask
 from lomara.leadership.cells.frames import JobSupply
 from lomara.leadership.cells.quotas import discount_supplies
 from lomara.protocol.box import Capacity
@@ -51,6 +53,21 @@ def test_every_cell_gets_its_part_of_a_small_limit_over_time():
 )
 def test_limit_goes_to_the_cells_that_can_use_it(max_counts, expected):
     assert apportion_count(10, np.array([1.0, 1.0, 0.0]), np.array(max_counts), 0.5) == expected
+
+
+def test_pauses_do_not_repeat_the_samples_of_the_cells():
+    tasks = [create_task(f"task{index}") for index in range(8)]
+    simulator = Simulator(create_workload([create_boxes(30)], tasks, site_count=3), cell_count=3)
+    simulator.run_until(5)
+    planner = simulator.controller.cells.root.cluster_planner
+    planner.set_sample = mock.Mock()
+
+    for task in tasks[:4]:
+        simulator.controller.apply(ChangeTask(task.name, "pause"))
+        simulator.run_until(simulator.timeline.now + 1)
+
+    planner.set_sample.assert_not_called()
+    assert planner.list_planned_jobs() == [task.name for task in tasks[4:]]
 
 
 def test_sample_has_every_box_of_a_rare_dataset_and_the_weight_of_all():

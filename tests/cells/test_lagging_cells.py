@@ -110,6 +110,25 @@ def test_cancelled_task_counts_receipts_that_are_in_no_report(cells, boxes, has_
     assert (detail.open_round.box_count, _has_ended(detail)) == (len(boxes), has_ended)
 
 
+@pytest.mark.parametrize("cluster_version", [4, 5])
+def test_pending_updates_are_counted_once_whether_or_not_their_part_has_arrived(
+    cells, cluster_version
+):
+    cells.submit()
+    for cell, boxes in zip(cells.cells, ("a", "d", "gh"), strict=True):
+        cell.train(boxes)
+    cells.advance(60)
+    assert cells.root.get_job().sealed_round.awaited_cells == (2,)  # It has two sums.
+    cells.first.train("e")
+    cells.first.state.cluster_version = cluster_version
+
+    detail = read_task(cells)
+
+    assert (detail.pending_count, detail.open_round.update_count) == (5, 1)
+    has_leases = bool(count_cell_task(create_call(cells.first)).counts.pending_leases)
+    assert has_leases == (cluster_version == 4)
+
+
 def test_task_is_not_reported_as_cancelled_while_a_cell_may_lease_it(cells):
     cells.submit()
     cells.root.apply(commands.ChangeTask("task", "cancel"))

@@ -1,5 +1,8 @@
 """The passes over all jobs or boxes are spaced or divided, and still reach every one."""
 
+from unittest import mock
+
+import pytest
 from msgspec.structs import replace
 from support.leader import Leader
 
@@ -8,6 +11,7 @@ from lomara.core.commands import (
     ChangeTask,
     ExpireLeases,
     PreemptLease,
+    SetWeight,
     SubmitTask,
     UpdateTask,
 )
@@ -86,6 +90,48 @@ def test_burst_of_submissions_shares_one_addition_to_the_plan():
 
     run_plans(leader, 0.05, 15)
     assert scheduler.jobs["late"].ledger.entitled_slot_count > 0
+
+
+def pause_task(controller, name):
+    controller.apply(ChangeTask(name, "pause"))
+
+
+def delete_task(controller, name):
+    controller.apply(ChangeTask(name, "cancel"))
+    controller.apply(ChangeTask(name, "delete"))
+
+
+def update_task(controller, name):
+    controller.apply(UpdateTask(name, {"train_seconds": 5}))
+
+
+def set_task_weight(controller, name):
+    controller.apply(SetWeight("task", name, 2.0))
+
+
+@pytest.mark.parametrize("change_task", [pause_task, delete_task, update_task, set_task_weight])
+def test_burst_of_changes_shares_its_restarts_and_leaves_the_grants_running(change_task):
+    leader = Leader()
+    names = [f"task{index}" for index in range(150)]
+    submit_tasks(leader, names)
+    leader.join_box("first")
+    run_plans(leader, 0.25, 4)
+    controller, scheduler = leader.controller, leader.controller.scheduler
+    scheduler.planner.restart = restart = mock.Mock(wraps=scheduler.planner.restart)
+
+    for index, name in enumerate(names[:40]):  # Within 0.2 s.
+        change_task(controller, name)
+        run_plans(leader, 0.001, 4)
+        leader.join_box(f"box{index}")
+        run_plans(leader, 0.001, 1)
+        assert controller.state.boxes[f"box{index}"].leases
+    assert restart.call_count == 1
+
+    run_plans(leader, 0.25, 4)
+    assert restart.call_count == 2
+    assert controller.scheduler_guard.failure_count == 0
+    for job in scheduler.jobs.values():
+        assert (job.ledger.entitled_slot_count > 0) == job.is_pending == (job.index >= 0)
 
 
 def test_end_of_one_of_many_tasks_does_not_stop_the_grants(monkeypatch):

@@ -52,6 +52,11 @@ def packs_parts(state: ClusterState) -> bool:
     return _has_version_5(state)
 
 
+def reads_pending_counts(state: ClusterState) -> bool:
+    """Whether the root needs a cell's pending lease IDs only to list them."""
+    return _has_version_5(state)
+
+
 # Evaluations and the best version.
 
 

@@ -43,6 +43,7 @@ class Envelope(msgspec.Struct, frozen=True):
     request_id: str | None = None  # Equal in every attempt of one request.
     start_time: TimeBounds | None = None  # The cluster time at which an action's request began.
     cell_answers: tuple[bytes, ...] = ()  # JSON, of the other cells that the operation concerns.
+    root_operation: str = ""  # In a query of another cell: the operation that needs the answer.
 
 
 class ArchivesNotLoadedError(Exception):

@@ -189,7 +189,8 @@ class LeaderForwarder:
 
     async def _query_cells(self, envelope: Envelope, query_name: str) -> tuple[bytes, ...]:
         cells = select_cells(self._driver.controller.state, envelope, self.list_active_cells())
-        body = msgspec.msgpack.encode(replace(envelope, operation=query_name))
+        query = replace(envelope, operation=query_name, root_operation=envelope.operation)
+        body = msgspec.msgpack.encode(query)
         return tuple(await self.cells.post_to_cells(cells, FORWARDING_PATH, body))
 
     async def _attempt_call(self, envelope: Envelope) -> bytes | LomaraError | None:

@@ -2,6 +2,7 @@
 
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
+from itertools import chain
 
 import msgspec
 from msgspec import Struct
@@ -11,7 +12,8 @@ from lomara.coordinator.api.calls import Call, Envelope
 from lomara.coordinator.api.stalls import find_blocking_rejections
 from lomara.coordinator.cells.shares import CellShare, merge_shares
 from lomara.core.cells.state import RoundCount
-from lomara.core.jobs.demand import get_open_version
+from lomara.core.compatibility import reads_pending_counts
+from lomara.core.jobs.inputs import list_pending_rounds
 from lomara.core.rounds.packed_parts import list_entries
 from lomara.core.rounds.sealing import count_open_updates
 from lomara.core.site_state import get_record_key
@@ -23,6 +25,7 @@ from lomara.protocol import api
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.limits import NormExcess
 from lomara.protocol.resources import RESOURCE_NAMES
+from lomara.protocol.routes import LIST_PENDING_LEASES
 
 
 class TaskLoad(Struct):
@@ -45,7 +48,7 @@ class TaskCounts(Struct):
     cluster_time: float
     load: TaskLoad
     latest_version: int
-    pending_leases: dict[int, list[str]]  # By the version that will include them.
+    pending_leases: dict[int, list[str]]  # By the version that will include them, if requested.
     open_update_count: int
     site_update_counts: dict[str, int]
     site_error_counts: dict[str, dict[str, int]]
@@ -53,6 +56,7 @@ class TaskCounts(Struct):
     last_rejection: str
     rejected_boxes: list[api.RejectedBox]
     round_count: RoundCount | None = None  # None from a leader of release 0.5.0.
+    pending_counts: dict[int, int] = {}  # Like pending_leases. That release has only those.
 
 
 class OptionalTaskCounts(Struct):
@@ -102,7 +106,11 @@ def _list_rejected_boxes(job: Job) -> list[api.RejectedBox]:
 def _count_task(call: Call, task: Task) -> TaskCounts:
     state, latest_version = call.state, task.versions[-1].number
     job = state.jobs[task.job]
-    rounds = {latest_version + 1: job.sealed_round, get_open_version(state, job): job.open_round}
+    rounds = dict(enumerate(list_pending_rounds(job), latest_version + 1))
+    operation = call.envelope.root_operation or call.envelope.operation
+    has_leases = operation == LIST_PENDING_LEASES.name or not (
+        state.is_root or reads_pending_counts(state)
+    )
     return TaskCounts(
         key=_get_key(task),
         cluster_time=state.time,
@@ -111,7 +119,7 @@ def _count_task(call: Call, task: Task) -> TaskCounts:
         pending_leases={
             number: [entry.lease for entry in list_entries(item)]
             for number, item in rounds.items()
-            if item is not None
+            if has_leases
         },
         open_update_count=count_open_updates(state, job),
         site_update_counts=task.site_update_counts,
@@ -120,6 +128,7 @@ def _count_task(call: Call, task: Task) -> TaskCounts:
         last_rejection=task.last_rejection,
         rejected_boxes=_list_rejected_boxes(job),
         round_count=count_round_boxes(job),
+        pending_counts={number: item.update_count for number, item in rounds.items()},
     )
 
 
@@ -188,31 +197,40 @@ def recount_open_round(call: Call, task: Task, cells: list[TaskCounts]) -> Job:
     )
 
 
+def count_pending_updates(job: Job, cells: list[TaskCounts]) -> Counter[int]:
+    """Count them by the version that will include them. `job` is the root's."""
+    root, sealed = cells[0], job.sealed_round
+    totals = Counter(root.pending_counts)
+    for cell in cells[1:]:
+        has_part = sealed is not None and cell.load.cell not in sealed.awaited_cells
+        counts = cell.pending_counts or {x: len(y) for x, y in cell.pending_leases.items()}
+        totals.update({x: y for x, y in counts.items() if x > root.latest_version + has_part})
+    return totals
+
+
+def list_pending_lease_ids(cells: list[TaskCounts]) -> list[str]:
+    """All cells have one latest_version. The root's sealed round repeats their parts."""
+    lists = (leases for cell in cells for leases in cell.pending_leases.values())
+    return list(dict.fromkeys(chain.from_iterable(lists)))
+
+
 def add_task_counts(cells: list[TaskCounts]) -> TaskCounts:
-    """Return the totals, with the root's times and latest version."""
+    """Return the totals, with the root's times, latest version and pending updates."""
     root = cells[0]
     if len(cells) == 1:
         return root
-    lease_versions: dict[str, int] = {}  # The root's sealed round repeats the cells' parts.
     site_errors: defaultdict[str, Counter[str]] = defaultdict(Counter)
     errors, rejected_boxes = [], []
     for cell in cells:
-        for number, leases in cell.pending_leases.items():
-            if number > root.latest_version:
-                lease_versions |= dict.fromkeys(leases, number)
         for site, counts in cell.site_error_counts.items():
             site_errors[site].update(counts)
         offset = root.cluster_time - cell.cluster_time
         errors += [(key, replace(x, time=x.time + offset)) for key, x in cell.last_errors.items()]
         rejected_boxes += [replace(x, time=x.time + offset) for x in cell.rejected_boxes]
-    pending_leases: dict[int, list[str]] = {}
-    for lease, number in lease_versions.items():
-        pending_leases.setdefault(number, []).append(lease)
     rejecting_cells = [cell for cell in cells if cell.last_rejection]
     return replace(
         root,
         load=_add_loads([cell.load for cell in cells]),
-        pending_leases=pending_leases,
         open_update_count=sum(cell.open_update_count for cell in cells),
         site_update_counts=sum((Counter(cell.site_update_counts) for cell in cells), Counter()),
         site_error_counts=dict(site_errors),

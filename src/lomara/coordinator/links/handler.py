@@ -62,9 +62,9 @@ async def handle_link(
             response.force_close()  # On a shared port, the connection stays with this cell.
             return response
         driver.record_gateway_request(identity.scope)
+    if identity.role == "node":
+        driver.record_link_request(identity.name)
     if not driver.is_leader:
-        if identity.role == "node":
-            driver.record_link_request(identity.name)
         return create_follower_response(driver)
     term = driver.get_term()
     rights = None

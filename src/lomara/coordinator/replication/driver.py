@@ -136,7 +136,7 @@ class Driver:
         self._link_request_times[node] = time.monotonic()
 
     def list_unlinked_nodes(self) -> list[str]:
-        """Return the nodes whose workers reach this follower, but no leader."""
+        """Return the nodes whose workers reach this coordinator, and have no link to a leader."""
         return _list_recent_keys(self._link_request_times)
 
     def record_gateway_request(self, site: str) -> None:

@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+import time
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Collection
 from itertools import chain
@@ -32,7 +33,10 @@ async def resign_when_isolated(
     isolated_seconds = unscanned_seconds = 0.0
     sufficient_nodes: set[str] | None = None  # At the last scan, these had a copy of every blob.
     while True:
+        due_time = time.monotonic() + CHECK_INTERVAL_SECONDS
         await asyncio.sleep(CHECK_INTERVAL_SECONDS)
+        if driver.is_leader and time.monotonic() > due_time + timing.suspicion_seconds:
+            continue  # Its own delay has made the workers ask the followers.
         previous_seconds, isolated_seconds = isolated_seconds, 0.0
         unscanned_seconds += CHECK_INTERVAL_SECONDS
         if not driver.is_leader:
@@ -60,7 +64,7 @@ async def resign_when_isolated(
             (holders | second_zone_nodes).intersection(x)
             if can_store
             else not nodes.issuperset(x) and len(nodes.union(x)) >= copy_count
-            for x in await list_unlinked_nodes()
+            for x in await _list_cut_off_nodes(driver, list_unlinked_nodes)
         ):
             isolated_seconds = previous_seconds + CHECK_INTERVAL_SECONDS
             if isolated_seconds >= timeout.seconds:
@@ -73,6 +77,14 @@ async def resign_when_isolated(
                     f"it reaches the aggregators {sorted(nodes)}, {problem}, "
                     "while others reach a follower"
                 )
+
+
+async def _list_cut_off_nodes(
+    driver: Driver, list_unlinked_nodes: Callable[[], Awaitable[list[Collection[str]]]]
+) -> list[set[str]]:
+    """A node that also asks this leader for a link would gain nothing from another."""
+    by_follower = await list_unlinked_nodes()
+    return [set(nodes).difference(driver.list_unlinked_nodes()) for nodes in by_follower]
 
 
 async def resign_when_cut_from_site(

@@ -2,7 +2,6 @@
 
 from collections import defaultdict
 from collections.abc import Iterable
-from itertools import chain
 from typing import Literal
 
 from msgspec.structs import asdict, replace
@@ -21,7 +20,9 @@ from lomara.coordinator.api.withheld_metrics import check_stored_arrays, list_wi
 from lomara.coordinator.cells.task_counts import (
     TaskLoad,
     add_task_counts,
+    count_pending_updates,
     iterate_total_loads,
+    list_pending_lease_ids,
     list_task_counts,
     recount_open_round,
 )
@@ -146,6 +147,7 @@ def get_task(call: Call) -> api.TaskDetail:
     task = call.get_task()
     cells = list_task_counts(call, task)
     job, counts = recount_open_round(call, task, cells), add_task_counts(cells)
+    pending_counts = count_pending_updates(job, cells)
     return api.TaskDetail(
         **asdict(_summarize_task(call, task, counts.load)),
         cluster_time=call.state.time,
@@ -155,7 +157,7 @@ def get_task(call: Call) -> api.TaskDetail:
         open_round=api.RoundStatus(
             open_time=job.open_round.open_time,
             due_time=job.open_round.due_time,
-            update_count=len(counts.pending_leases.get(get_open_version(call.state, job), ())),
+            update_count=pending_counts[get_open_version(call.state, job)],
             box_count=count_member_boxes(job.open_round, task.spec.name),
             merging=job.sealed_round is not None,
             abort_count=job.abort_count,
@@ -163,7 +165,7 @@ def get_task(call: Call) -> api.TaskDetail:
             open_update_count=counts.open_update_count,
             missing_site_count=job.missing_site_count,
         ),
-        pending_count=sum(map(len, counts.pending_leases.values())),
+        pending_count=pending_counts.total(),
         site_update_counts=counts.site_update_counts,
         error_counts=counts.load.error_counts,
         error_advice=list_error_advice(counts.load.error_counts, task.spec, task.info),
@@ -192,8 +194,7 @@ def list_pending_leases(call: Call) -> api.PendingLeases:
     if any(cell.latest_version != latest_version for cell in cells):
         # A reopened round can have moved a cell's updates into an earlier version.
         raise LomaraError("stale", f"a cell has answered before version {latest_version}")
-    leases = list(chain.from_iterable(add_task_counts(cells).pending_leases.values()))
-    return api.PendingLeases(task.spec.name, latest_version, leases)
+    return api.PendingLeases(task.spec.name, latest_version, list_pending_lease_ids(cells))
 
 
 def _find_previous_spec(call: Call, task: Task, from_version: int | None) -> TaskSpec:
