@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from support.leader import Leader
 
 from lomara.core.commands import GrantLease, SubmitTask
+from lomara.leadership import aggregation
 from lomara.protocol import link
 from lomara.protocol.box import Release
 from lomara.protocol.values import Blob
@@ -50,6 +51,17 @@ class BusyLeader(PublishingLeader):
 @pytest.fixture
 def leader():
     return BusyLeader()
+
+
+def test_one_plan_lists_a_bounded_number_of_sums_and_updates(leader, monkeypatch):
+    monkeypatch.setattr(aggregation, "MAX_FINAL_ITEM_COUNT", 10)
+    leader.credits = link.Credits(1e6, 1e12, JOB_COUNT)
+
+    assert not leader.collect_orders(link.AggregateRound, 59.75)
+    counts = [len(leader.collect_orders(link.AggregateRound, 0.25)) for _ in range(6)]
+
+    assert counts == [5, 5, 5, 5, 4, 0]
+    assert leader.controller.get_server_limit() is None
 
 
 def test_aggregations_start_a_few_at_a_time_until_all_publish(leader):

@@ -11,7 +11,7 @@ from lomara.verification.report import create_report
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("stop_seconds", [None, expect_failure(560, "14.1")])
+@pytest.mark.parametrize("stop_seconds", [None, 560])
 def test_cancelled_member_leaves_its_family_its_share(stop_seconds):
     keys = {"compute_units": 2, "min_updates": 5}
     member_keys = keys | {"model": "imaging", "update_mb": 130, "train_seconds": 70}

@@ -34,6 +34,8 @@ SMALL_SUM_INTERVAL_SECONDS = 10.0
 DELAY_SECONDS_PER_SMALL_SUM = 0.015
 # Of one plan's preaggregations, beyond which the other jobs wait. A new leader finds all jobs due.
 MAX_LISTED_SUM_COUNT = 2000
+# Likewise, of the sums and updates in its final orders. That is about 30 ms of work.
+MAX_FINAL_ITEM_COUNT = 20_000
 RETRY_DELAY_SECONDS = 0.2
 ORDER_TIMEOUT_SECONDS = 60.0
 
@@ -203,13 +205,17 @@ class AggregationDispatcher:
         self, waiting: list[tuple[Job, Assignment]], aggregation_counts: Counter[str]
     ) -> None:
         """A round that failed goes behind the others, so that it cannot keep them waiting."""
-        self.waiting_count = len(waiting)
+        self.waiting_count, item_count = len(waiting), 0
         waiting.sort(key=lambda item: max(item[0].open_round.open_time, item[1].start_time))
         for job, assignment in waiting:
             credits = self._credits.accounts[assignment.worker].credits
             if aggregation_counts[assignment.worker] < credits.aggregation_count:
                 self.waiting_count -= 1
                 aggregation_counts[assignment.worker] += 1
+                if item_count >= MAX_FINAL_ITEM_COUNT:
+                    continue
+                if sealed := job.sealed_round:
+                    item_count += len(sealed.sums) + self._state.is_root * len(sealed.entries)
                 assignment.final_round_id = (job.sealed_round or job.open_round).id
                 assignment.final_order_time = self._state.time
                 order = self._create_final_order(job, assignment.worker)

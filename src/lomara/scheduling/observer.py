@@ -36,6 +36,10 @@ def _get_declared_seconds(job: JobState) -> float:
     return job.job.spec.train_seconds
 
 
+def _is_running(state: ClusterState, job: Job) -> bool:
+    return all(state.tasks[name].status == "running" for name in job.tasks)
+
+
 class SchedulingObserver(StateObserver):
     def __init__(self, state: ClusterState, report_error: Callable[[Exception], None]) -> None:
         self.state = state
@@ -73,6 +77,13 @@ class SchedulingObserver(StateObserver):
             if job := self.jobs.get(self.state.tasks[name].job):
                 fractions[job] = fractions.get(job, 0.0) + fraction
         return list(fractions.items())
+
+    def _choose_lease_job(self, groups: Iterable[JobState]) -> JobState:
+        """Return the group whose priority and estimates describe a lease from before a split.
+
+        That is the slowest one that runs: the leases of any other go last.
+        """
+        return max(groups, key=lambda x: (_is_running(self.state, x.job), _get_declared_seconds(x)))
 
     def _set_slice(self, held: HeldLease, uplink_mbps: float, time: float) -> None:
         """Charge the lease's jobs for its new slice, which is 0 if it does not run."""
@@ -135,7 +146,7 @@ class SchedulingObserver(StateObserver):
         charges = job.charges if job else self._find_charges(lease)
         if not charges:
             return
-        job = job or max((group for group, _ in charges), key=_get_declared_seconds)
+        job = job or self._choose_lease_job(group for group, _ in charges)
         if lease.train:
             seconds = estimates.estimate_fixed_seconds(box, job, lease.work_fraction)
             job.record_upload_size(lease)
@@ -285,12 +296,12 @@ class SchedulingObserver(StateObserver):
             state.discard_times = (state.discard_times[1], self.state.time)
 
     def on_job_changed(self, job: Job) -> None:
-        now, tasks = self.state.time, self.state.tasks
+        now = self.state.time
         state = self.jobs.get(job.name)
         if state is None:
             state = self.jobs[job.name] = JobState(job, now)
             self._inherit(state)
-        is_pending = all(tasks[name].status == "running" for name in job.tasks)
+        is_pending = _is_running(self.state, job)
         if is_pending != state.is_pending:
             state.is_pending, state.pending_since, state.lag_seconds = is_pending, now, 0.0
             state.ledger.set_entitlement(0.0, now)
@@ -338,9 +349,8 @@ class SchedulingObserver(StateObserver):
                 fraction = sum(parts.get(name, 0.0) for name in tasks)
                 record_participation(held, -1)
                 held.charges = [*held.charges, (job, fraction)]
-                # The slowest group's estimates describe a lease from before the split.
                 groups = [job, held.job] if self.jobs.get(held.job.job.name) is held.job else [job]
-                held.job = max(groups, key=_get_declared_seconds)
+                held.job = self._choose_lease_job(groups)
                 record_participation(held, 1)
                 job.lease_count += 1
                 job.evaluation_lease_count += not held.lease.train
@@ -352,8 +362,8 @@ class SchedulingObserver(StateObserver):
             job.ledger.load(parent.ledger.save(now, sum(parts[name] for name in tasks)))
             job.is_pending, job.pending_since = True, parent.pending_since
             job.lag_seconds = parent.lag_seconds
-            # Until it is planned, these keep its leases from being displaced.
-            job.priority, job.target_slot_count = parent.priority, parent.target_slot_count
+            if _is_running(self.state, job.job):  # Until it is planned, its leases keep their rank.
+                job.priority, job.target_slot_count = parent.priority, parent.target_slot_count
             job.totals, job.discard_times = job.ledger.get_totals(now), parent.discard_times
         if parent and parent.job is job.job:
             job.downloads = parent.downloads
