@@ -34,10 +34,10 @@ class ReportWriter:
         state = self._state
         if not self.reporter.start_scan():
             return None
-        jobs = {
-            job.name: create_job_report(scheduler, state, job, job.name in complete_jobs)
-            for job in self.reporter.iterate_due_jobs()
-        }
+        jobs = {}
+        for job in self.reporter.iterate_due_jobs():
+            jobs[job.name] = create_job_report(scheduler, state, job, job.name in complete_jobs)
+            self.reporter.record_report(job, jobs[job.name])
         norms = {job.name: create_norm_report(job) for job in self.reporter.iterate_due_samples()}
         return CellReports(
             applied_sequence=state.peers[ROOT_CELL].applied_sequence,

@@ -23,6 +23,10 @@ from lomara.scheduling.scheduler import Scheduler
 REPORT_INTERVAL_SECONDS = 1.0
 REPORTS_PER_ROUND = 20  # At least.
 DORMANT_INTERVAL_FACTOR = 10
+# Between two reports that visit all of a job's leases or updates: for each that such reports of
+# all jobs visit, and at most.
+REPORT_SECONDS_PER_ITEM = 5e-5
+MAX_REPORT_INTERVAL_SECONDS = 10.0
 # A scan of the jobs follows the last one by this many real seconds for each job.
 SCAN_SECONDS_PER_JOB = 0.0005
 # Real seconds between two reports of a job's norms, and while a box may be waiting for the median.
@@ -38,6 +42,7 @@ class _Schedule:
     job: Job
     urgent_values: tuple[object, ...] = ()  # A change of these is reported at once.
     report_time: float = -math.inf
+    item_count: int = 0  # The leases and updates that its last report visited, if those were all.
     norm_time: float = -math.inf
 
 
@@ -79,8 +84,17 @@ class JobReporter:
         if schedule := self._schedules.get(job_name):
             schedule.report_time = -math.inf
 
+    def record_report(self, job: Job, report: JobReport) -> None:
+        """The search for an expected update ends at the first one."""
+        count = report.count
+        lease_count = 0 if count.expects_updates else len(job.leases)
+        update_count = sum(len(item.leases) for item in count.pending_sums)
+        self._schedules[job.name].item_count = lease_count + update_count
+
     def iterate_due_jobs(self) -> Iterator[Job]:
         state = self._state
+        seconds = REPORT_SECONDS_PER_ITEM * sum(x.item_count for x in self._schedules.values())
+        min_interval = state.clock.to_cluster_seconds(min(seconds, MAX_REPORT_INTERVAL_SECONDS))
         max_interval = state.clock.to_cluster_seconds(REPORT_INTERVAL_SECONDS)
         for name, schedule in self._schedules.items():
             job, is_dormant = schedule.job, name in state.dormant_jobs
@@ -91,6 +105,8 @@ class JobReporter:
                 interval = DORMANT_INTERVAL_FACTOR * max_interval
             elif spec.max_leases or may_be_due(job, state.time + interval):
                 interval = 0.0
+            if schedule.item_count and job.demand == "none":
+                interval = max(interval, min_interval)
             if (
                 state.time >= schedule.report_time + interval
                 or urgent_values != schedule.urgent_values

@@ -158,6 +158,7 @@ class RootPlanner:
         for job in self._reporter.iterate_due_jobs():
             previous = own_reports.get(job.name)
             report = own_reports[job.name] = create_job_report(scheduler, state, job, False)
+            self._reporter.record_report(job, report)
             if previous is None or previous.count != report.count:
                 self._changed_counts.add(job.name)
             if job.name in self._changed_counts and self._is_reported(job):
