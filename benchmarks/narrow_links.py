@@ -1,0 +1,212 @@
+"""Three nodes on narrow links with real queues lose their leader, under a workload with gateways.
+
+Each node has its own network namespace behind a router, and a token bucket with a drop-tail queue
+in each direction. It needs root, `ip` and `tc`. See journal/narrow-links.md.
+"""
+
+import argparse
+import asyncio
+import contextlib
+import json
+import os
+import statistics
+import subprocess
+import sys
+import tempfile
+import tomllib
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+from typing import Any, Self
+from unittest import mock
+
+import msgspec
+
+from lomara.config import NodeSettings
+from lomara.deployment.initialize import create_cluster, plan_nodes
+from lomara.deployment.local import LocalCluster
+from lomara.protocol.errors import LomaraError
+from lomara.simulation.bench.workload import BenchOptions, run_workload
+from lomara.simulation.clock import WorkloadClock
+from lomara.simulation.faults import injector as injector_module
+from lomara.simulation.faults.injector import FaultInjector
+from lomara.simulation.workload import Scale, find_workload
+from lomara.verification.history import FaultStart, Recorder
+
+NODE_HOSTS = {f"node{index}": f"10.77.{index}.2" for index in range(3)}
+HOSTS = NODE_HOSTS | {"fleet": "10.77.9.2"}  # The fleet's has the boxes, gateways and driver.
+PREFIX_VARIABLE = "NARROW_LINKS_PREFIX"  # Of the namespaces' names. Set inside the fleet's.
+SAMPLE_SECONDS = 0.25
+LOG_TEXTS = {
+    "term_count": "leading",
+    "lost_leadership_count": "leadership lost",
+    "etcd_election_count": "lost leader",
+    "no_quorum_count": "the member has no quorum",
+}
+
+
+def run_command(command: str) -> str:
+    return subprocess.check_output(command.split(), text=True)
+
+
+@contextlib.contextmanager
+def create_network(prefix: str, arguments: argparse.Namespace) -> Iterator[None]:
+    """A router, unlike a bridge, hides its queues from the senders' kernels."""
+    router = f"{prefix}-router"
+    burst_bytes = max(16_000, round(arguments.mbit * 125))
+    bucket = f"tbf rate {arguments.mbit}mbit burst {burst_bytes} latency {arguments.queue_seconds}s"
+    with contextlib.ExitStack() as stack:
+        for name in ("router", *HOSTS):
+            run_command(f"ip netns add {prefix}-{name}")
+            stack.callback(run_command, f"ip netns delete {prefix}-{name}")
+            run_command(f"ip -n {prefix}-{name} link set dev lo up")
+        run_command(f"ip netns exec {router} sysctl net.ipv4.ip_forward=1")
+        for name, host in HOSTS.items():
+            namespace, next_hop = f"{prefix}-{name}", host.removesuffix("2") + "1"
+            run_command(f"ip -n {router} link add name {name} type veth peer eth0 netns {namespace}")
+            for owner, device, address in ((router, name, next_hop), (namespace, "eth0", host)):
+                run_command(f"ip -n {owner} address add {address}/24 dev {device}")
+                run_command(f"ip -n {owner} link set dev {device} up")
+                if name in NODE_HOSTS:
+                    run_command(f"tc -n {owner} qdisc add dev {device} root {bucket}")
+            route = f"default via {next_hop} congctl {arguments.congestion_control}"
+            run_command(f"ip -n {namespace} route add {route}")
+        yield
+
+
+class NamespacedCluster(LocalCluster):
+    @classmethod
+    def create(cls, path: Path, *_: Any, worker_count: int = 1, **options: Any) -> Self:
+        nodes = [
+            msgspec.structs.replace(node, host=NODE_HOSTS[node.name])
+            for node in plan_nodes(worker_count=worker_count)
+        ]
+        settings, time_scale = NodeSettings(listen_host="0.0.0.0"), options["time_scale"]
+        return cls(
+            create_cluster(path, nodes, time_scale=time_scale, with_fleet=True, settings=settings)
+        )
+
+    def _start_group(self, name: str, command: Sequence[str], *others: Any, **options: Any) -> None:
+        entry = ["nsenter", f"--net=/run/netns/{os.environ[PREFIX_VARIABLE]}-{name}"]
+        super()._start_group(name, [*entry, *command], *others, **options)
+
+
+class Monitor:
+    """Samples the inbound queues and the cluster's status, and kills the leader."""
+
+    def __init__(self, arguments: argparse.Namespace) -> None:
+        self._arguments = arguments
+        self._queue_seconds: list[float] = []  # The longest of each sample.
+        self._max_central_box_count = 0
+        self._repair_seconds: float | None = None
+        self._fault_time: float | None = None
+        self._queues: list[dict[str, Any]] = []
+        self._log_counts: dict[str, int] = {}
+
+    async def run(self, injector: FaultInjector, clock: WorkloadClock, record: Recorder) -> None:
+        sampling = asyncio.gather(self._sample_queues(), self._sample_status(injector, clock))
+        try:
+            await clock.sleep_until(self._arguments.at_seconds)
+            nodes = await injector.select_nodes("leader")
+            await injector.start_fault("kill", nodes)
+            record(FaultStart(clock.get_time(), "kill", nodes))
+            self._fault_time = clock.get_time()
+            await sampling
+        finally:
+            sampling.cancel()
+            logs = [injector.cluster.get_log_path(name).read_text() for name in NODE_HOSTS]
+            for key, text in LOG_TEXTS.items():
+                self._log_counts[key] = sum(log.count(text) for log in logs)
+
+    async def _sample_queues(self) -> None:
+        command = f"tc -n {os.environ[PREFIX_VARIABLE]}-router -s -j qdisc show"
+        while True:
+            queues = json.loads(await asyncio.to_thread(run_command, command))
+            self._queues = [queue for queue in queues if queue["kind"] == "tbf"]
+            backlog_bytes = max(queue["backlog"] for queue in self._queues)
+            self._queue_seconds.append(backlog_bytes / (self._arguments.mbit * 125_000))
+            await asyncio.sleep(SAMPLE_SECONDS)
+
+    async def _sample_status(self, injector: FaultInjector, clock: WorkloadClock) -> None:
+        while True:
+            await asyncio.sleep(1.0)
+            with contextlib.suppress(LomaraError):
+                status = await injector.wait_for_leader()
+                if self._fault_time is None:
+                    continue
+                box_count = sum(x.box_count for x in status.workers if x.node in NODE_HOSTS)
+                self._max_central_box_count = max(self._max_central_box_count, box_count)
+                seconds = clock.to_real_seconds(clock.get_time() - self._fault_time)
+                if not self._repair_seconds and seconds > 5:
+                    is_repaired = not status.under_replicated_blob_count
+                    self._repair_seconds = round(seconds) if is_repaired else None
+
+    def summarize(self) -> dict[str, object]:
+        percentiles = statistics.quantiles(self._queue_seconds, n=100, method="inclusive")
+        return self._log_counts | {
+            "queue_seconds_p90_p99_max": [
+                round(x, 2) for x in (percentiles[89], percentiles[98], max(self._queue_seconds))
+            ],
+            "dropped_packet_count": sum(queue["drops"] for queue in self._queues),
+            "received_mb": round(sum(queue["bytes"] for queue in self._queues) / 1e6),
+            "max_central_box_count": self._max_central_box_count,
+            "real_repair_seconds": self._repair_seconds,
+        }
+
+
+def measure_run(arguments: argparse.Namespace, directory: Path) -> dict[str, object]:
+    table = tomllib.loads(find_workload(arguments.workload).read_text())
+    table["duration_seconds"] = arguments.seconds
+    table.pop("events", None)
+    table["fleet"]["site_count"] = arguments.gateways or table["fleet"]["site_count"]
+    path = directory / "workload.toml"
+    path.write_bytes(msgspec.toml.encode(table))
+    monitor = Monitor(arguments)
+    options = BenchOptions(
+        worker_count=arguments.workers,
+        shard_count=1,
+        drive_faults=monitor.run,
+        drain_seconds=60.0,
+        directory=directory,
+        encoding="quantized",
+        gateway_hold_seconds=30.0 if arguments.gateways else None,
+        max_gateway_count=arguments.gateways,
+    )
+    scale = Scale(arguments.fleet_scale, arguments.size_scale, arguments.time_scale)
+    with mock.patch.object(injector_module, "LocalCluster", NamespacedCluster):
+        report, _ = run_workload(path, scale, options)
+    keys = ("updates_per_hour", "publish_lag_seconds", "ack_latency_seconds", "lease_gap_seconds")
+    return monitor.summarize() | {
+        **{key: msgspec.to_builtins(getattr(report, key)) for key in keys},
+        "version_count": report.recomputed_version_count,
+        "promises": {name: item.verdict for name, item in report.promises.items()},
+    }
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("workload", nargs="?", default="consortium")
+    parser.add_argument("--mbit", type=float, default=40.0, help="Of each node, each way.")
+    parser.add_argument("--queue-seconds", type=float, default=1.5)
+    parser.add_argument("--congestion-control", default="cubic")
+    parser.add_argument("--seconds", type=float, default=720.0, help="Of the workload.")
+    parser.add_argument("--at-seconds", type=float, default=330.0, help="Of the leader's loss.")
+    parser.add_argument("--fleet-scale", type=float, default=0.02)
+    parser.add_argument("--size-scale", type=float, default=0.03)
+    parser.add_argument("--time-scale", type=float, default=8.0)
+    parser.add_argument("--gateways", type=int, default=6, help="Sites, each with a gateway.")
+    parser.add_argument("--workers", type=int, default=1, help="Of each node and gateway.")
+    parser.add_argument("--directory", type=Path, help="Keeps the disks and the logs.")
+    arguments = parser.parse_args()
+    if PREFIX_VARIABLE not in os.environ:
+        prefix = os.environ[PREFIX_VARIABLE] = f"lomara{os.getpid()}"
+        with create_network(prefix, arguments):
+            entry = ["nsenter", f"--net=/run/netns/{prefix}-fleet", sys.executable]
+            sys.exit(subprocess.call([*entry, *sys.argv]))
+    with tempfile.TemporaryDirectory() as name:
+        directory = arguments.directory or Path(name)
+        directory.mkdir(parents=True, exist_ok=True)
+        print(json.dumps(measure_run(arguments, directory)))
+
+
+if __name__ == "__main__":
+    main()
