@@ -62,7 +62,9 @@ def create_network(prefix: str, arguments: argparse.Namespace) -> Iterator[None]
         run_command(f"ip netns exec {router} sysctl net.ipv4.ip_forward=1")
         for name, host in HOSTS.items():
             namespace, next_hop = f"{prefix}-{name}", host.removesuffix("2") + "1"
-            run_command(f"ip -n {router} link add name {name} type veth peer eth0 netns {namespace}")
+            run_command(
+                f"ip -n {router} link add name {name} type veth peer eth0 netns {namespace}"
+            )
             for owner, device, address in ((router, name, next_hop), (namespace, "eth0", host)):
                 run_command(f"ip -n {owner} address add {address}/24 dev {device}")
                 run_command(f"ip -n {owner} link set dev {device} up")
@@ -143,9 +145,7 @@ class Monitor:
     def summarize(self) -> dict[str, object]:
         percentiles = statistics.quantiles(self._queue_seconds, n=100, method="inclusive")
         return self._log_counts | {
-            "queue_seconds_p90_p99_max": [
-                round(x, 2) for x in (percentiles[89], percentiles[98], max(self._queue_seconds))
-            ],
+            "queue_seconds_p90_p99_max": [*percentiles[89::9], max(self._queue_seconds)],
             "dropped_packet_count": sum(queue["drops"] for queue in self._queues),
             "received_mb": round(sum(queue["bytes"] for queue in self._queues) / 1e6),
             "max_central_box_count": self._max_central_box_count,
@@ -174,7 +174,7 @@ def measure_run(arguments: argparse.Namespace, directory: Path) -> dict[str, obj
     scale = Scale(arguments.fleet_scale, arguments.size_scale, arguments.time_scale)
     with mock.patch.object(injector_module, "LocalCluster", NamespacedCluster):
         report, _ = run_workload(path, scale, options)
-    keys = ("updates_per_hour", "publish_lag_seconds", "ack_latency_seconds", "lease_gap_seconds")
+    keys = ("updates_per_second", "publish_lag_seconds", "ack_latency_seconds", "lease_gap_seconds")
     return monitor.summarize() | {
         **{key: msgspec.to_builtins(getattr(report, key)) for key in keys},
         "version_count": report.recomputed_version_count,
@@ -205,7 +205,8 @@ def main() -> None:
     with tempfile.TemporaryDirectory() as name:
         directory = arguments.directory or Path(name)
         directory.mkdir(parents=True, exist_ok=True)
-        print(json.dumps(measure_run(arguments, directory)))
+        encoded = json.dumps(measure_run(arguments, directory))
+        print(json.dumps(json.loads(encoded, parse_float=lambda text: round(float(text), 2))))
 
 
 if __name__ == "__main__":

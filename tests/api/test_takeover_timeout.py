@@ -7,7 +7,7 @@ import ssl
 from functools import partial
 
 from lomara.coordinator.replication import leader_probe, takeover
-from lomara.coordinator.replication.leader_probe import is_listening
+from lomara.coordinator.replication.leader_probe import PortState, probe_port
 from lomara.coordinator.replication.takeover import INTERVAL_HISTORY_SECONDS, TakeoverTimeout
 from lomara.protocol.timing import DEFAULT_TIMING, TimingConfig
 from lomara.testing.api_cluster import wait_until
@@ -44,9 +44,9 @@ def test_leader_of_a_large_fleet_is_awaited_longer_unless_it_is_gone():
 async def test_process_that_answers_nothing_is_listening_until_it_exits():
     with socket.create_server(("127.0.0.1", 0)) as listener:
         address = f"127.0.0.1:{listener.getsockname()[1]}"
-        assert await is_listening(address, ssl.create_default_context())
+        assert await probe_port(address, ssl.create_default_context()) is PortState.SILENT
 
-    assert not await is_listening(address, ssl.create_default_context())
+    assert await probe_port(address, ssl.create_default_context()) is PortState.CLOSED
 
 
 async def test_relay_without_a_coordinator_is_not_listening():
@@ -57,7 +57,7 @@ async def test_relay_without_a_coordinator_is_not_listening():
     async with await asyncio.start_server(close_after_hello, "127.0.0.1", 0) as relay:
         address = f"127.0.0.1:{relay.sockets[0].getsockname()[1]}"
 
-        assert not await is_listening(address, ssl.create_default_context())
+        assert await probe_port(address, ssl.create_default_context()) is PortState.CLOSED
 
 
 async def test_follower_awaits_a_listening_leader_and_replaces_one_that_is_gone(
@@ -73,12 +73,13 @@ async def test_follower_awaits_a_listening_leader_and_replaces_one_that_is_gone(
 
     async def report_exit_after_three_probes(*arguments):
         # Both followers probe concurrently, so the answers are counted after the await.
-        is_port_open = await is_listening(*arguments)
+        state = await probe_port(*arguments)
+        is_port_open = state in (PortState.SILENT, PortState.RESPONSIVE)
         assert len(answers) >= 3 or not any(driver.is_leader for driver in followers)
         answers.append(len(answers) < 3 and is_port_open)
-        return answers[-1]
+        return state if answers[-1] else PortState.CLOSED
 
-    monkeypatch.setattr(leader_probe, "is_listening", report_exit_after_three_probes)
+    monkeypatch.setattr(leader_probe, "probe_port", report_exit_after_three_probes)
     api_cluster.logs[leader].is_paused = True
 
     await wait_until(lambda: any(driver.is_leader for driver in followers))

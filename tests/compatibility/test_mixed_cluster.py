@@ -14,6 +14,7 @@ from lomara.consensus.log import LogTail
 from lomara.coordinator.api import transfers
 from lomara.coordinator.api.operations.blobs import StorageTargets
 from lomara.coordinator.replication import driver, upgrade
+from lomara.coordinator.replication.leader_probe import PortState
 from lomara.coordinator.replication.snapshots import SNAPSHOT_INTERVAL_SECONDS
 from lomara.core.commands import AdvanceTime
 from lomara.core.state import FORMAT_VERSION
@@ -21,6 +22,10 @@ from lomara.leadership.format_headers import add_header
 from lomara.protocol.spec_encoding import convert_to_table
 from lomara.protocol.tasks import TaskSpec
 from lomara.protocol.timing import TimingConfig
+
+
+async def find_closed_port(name):
+    return PortState.CLOSED
 
 
 @pytest.mark.parametrize("format_version", [1, 2, 3, FORMAT_VERSION])
@@ -41,7 +46,7 @@ async def test_follower_leaves_takeovers_and_snapshots_to_an_earlier_release(
     config = SimpleNamespace(name="own", cell=0, timing=TimingConfig())
     config.cluster = SimpleNamespace(time_scale=1.0, cell_count=1, coordinators=[config])
 
-    task = asyncio.create_task(driver.Driver(config, log).run())
+    task = asyncio.create_task(driver.Driver(config, log, check_coordinator=find_closed_port).run())
     while log.read.call_count < 5 and not task.done():
         await asyncio.sleep(0.05)
     assert task.cancel()
@@ -57,7 +62,7 @@ def create_follower(peer_versions):
     log.read.side_effect = lambda index: LogTail(1, "other", 1, [batch][index:])
     config = SimpleNamespace(name="own", cell=0, timing=TimingConfig())
     config.cluster = SimpleNamespace(time_scale=1.0, cell_count=1, coordinators=[config] * 3)
-    follower = driver.Driver(config, log)
+    follower = driver.Driver(config, log, check_coordinator=find_closed_port)
     versions = {f"node{index}": x for index, x in enumerate([FORMAT_VERSION, *peer_versions])}
     follower.upgrade.probe_format_versions = mock.AsyncMock(return_value=versions)
     return follower, log

@@ -23,7 +23,7 @@ from deterministic.worker import Worker
 from lomara.coordinator.replication import driver as driver_module
 from lomara.coordinator.replication import term
 from lomara.coordinator.replication.driver import Driver
-from lomara.coordinator.replication.leader_probe import CONNECT_TIMEOUT_SECONDS
+from lomara.coordinator.replication.leader_probe import CONNECT_TIMEOUT_SECONDS, PortState
 from lomara.core.commands import ChangeSlices, ChangeTask, SetWeight, SplitJob, SubmitTask
 from lomara.leadership import compaction, scheduler_guard
 from lomara.leadership.repair import estimate_redundancy
@@ -110,7 +110,9 @@ class Cluster:
         """A paused machine still accepts connections."""
         await asyncio.sleep(CONNECT_TIMEOUT_SECONDS)
         target = self.machines[name]
-        return source.is_connected() and target.is_up and target.can_send and target.can_receive
+        if source.is_connected() and target.is_up and target.can_send and target.can_receive:
+            return PortState.SILENT
+        return PortState.UNREACHABLE
 
     def _cancel_tasks(self, node):
         for task in list(self.node_tasks.get(node, ())):

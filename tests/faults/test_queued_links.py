@@ -12,7 +12,6 @@ class LeaderChangedError(Exception):
     pass
 
 
-@pytest.mark.xfail(strict=True, raises=LeaderChangedError, reason="K18")
 def test_equal_queues_on_all_links_start_no_election(start_cluster):
     injector = start_cluster(partitionable=True)
     status = asyncio.run(injector.wait_for_leader())

@@ -1,7 +1,6 @@
 """An etcd client with deadlines and hedged requests. See journal/consensus-store.md."""
 
 import asyncio
-import contextlib
 import ssl
 import time
 from collections.abc import Awaitable, Callable, Sequence
@@ -47,6 +46,7 @@ DURABILITY_CHECK_SECONDS = 1.0  # Between checks of whether a sole voter still n
 # A write that changes nothing. It sends a transaction through the Raft log.
 NO_OPERATION = delete_key(b"/lomara/unused")
 _ALREADY_COMPACTED_TEXT = "required revision has been compacted"  # rpctypes.ErrGRPCCompacted
+_NO_LEADER_TEXT = "etcdserver: no leader"  # rpctypes.ErrGRPCNoLeader
 # A member without a leader refuses such a request at once, instead of blocking.
 _HEADERS = {"Content-Type": "application/json", "Grpc-Metadata-hasleader": "true"}
 
@@ -55,7 +55,8 @@ class _Extension(NamedTuple):
     """Of a request's timeout."""
 
     seconds: float
-    is_justified: Callable[[str], Awaitable[bool]]  # It takes the preferred endpoint.
+    # It takes the preferred endpoint, and whether an attempt has long been unanswered.
+    is_justified: Callable[[str, bool], Awaitable[bool]]
 
 
 class EtcdError(Exception):
@@ -215,20 +216,23 @@ class EtcdClient:
         *,
         timeout: float,
         slow_timeout: float = 0.0,
+        on_quorum_lost: Callable[[], None] = lambda: None,
     ) -> TransactionResult:
         """Run a transaction at least once, and return the result of any one execution.
 
         It must be idempotent, even if a duplicate runs much later. Raises no_quorum after
-        timeout seconds, and the outcome is then unknown. slow_timeout applies instead while the
-        preferred member has a leader, and its copy still satisfies `comparisons`.
+        timeout seconds, and the outcome is then unknown. slow_timeout applies instead while etcd
+        is slow or has no leader, unless the preferred member's copy contradicts `comparisons`.
+        on_quorum_lost is called whenever that member has no leader after `timeout`.
         """
         request = {"compare": comparisons, "success": success, "failure": failure}
         size = sum(len(item["request_put"]["value"]) for item in success if "request_put" in item)
         timeout_limit = max(timeout, slow_timeout)
         sent_count = failed_count = 0
+        has_seen_election = False
 
         async def send(endpoint: str, is_fallback: bool) -> TransactionResult:
-            nonlocal sent_count, failed_count
+            nonlocal sent_count, failed_count, has_seen_election
             # etcd replicates a duplicate's whole payload before its comparison fails.
             while size > MAX_DUPLICATED_BYTES and (count := sent_count) > failed_count:
                 barrier = {"success": [NO_OPERATION]}
@@ -239,19 +243,23 @@ class EtcdClient:
             sent_count += 1
             try:
                 return await self.run_transaction(endpoint, request, timeout_limit)
-            except EtcdError:
+            except EtcdError as error:
                 failed_count += 1
+                has_seen_election |= _NO_LEADER_TEXT in str(error)
                 raise
 
-        async def is_only_slow(endpoint: str) -> bool:
+        async def may_commit_later(endpoint: str, is_waiting: bool) -> bool:
             """A member evaluates a transaction without operations locally, if it has a leader."""
             check, seconds = {"compare": comparisons}, SLOWNESS_CHECK_SECONDS
-            with contextlib.suppress(EtcdError):
+            try:
                 result = await self.call(endpoint, "kv/txn", check, TransactionResult, seconds)
-                return result.succeeded
-            return False
+            except EtcdError:
+                on_quorum_lost()
+                return True
+            # Attempts that a leader refuses, as after a space alarm, would be refused again.
+            return result.succeeded and (is_waiting or has_seen_election)
 
-        extension = _Extension(timeout_limit - timeout, is_only_slow)
+        extension = _Extension(timeout_limit - timeout, may_commit_later)
         transfer_seconds = size / HEDGE_BYTES_PER_SECOND
         latency = self._write_latency
         return await self._send_hedged(send, latency, timeout, transfer_seconds, extension)
@@ -327,13 +335,12 @@ class EtcdClient:
                     self._outage_start_time = None
                     latency.record_latency(now - start_times[attempt_index])
                     return result
-                # An attempt that is refused, as after a space alarm, shows no slowness.
                 is_waiting = any(now - start_times[x] > timeout / 2 for x in pending.values())
-                is_overdue = remaining_seconds <= 0 and is_waiting
-                if is_overdue and extension and extended_seconds < extension.seconds:
-                    is_justified = await extension.is_justified(endpoints[first_index])
-                    # The comparison is also false once the write itself has committed.
-                    remaining_seconds = SLOWNESS_CHECK_SECONDS if is_justified else 1e-3
+                if remaining_seconds <= 0 and extension and extended_seconds < extension.seconds:
+                    is_justified = await extension.is_justified(endpoints[first_index], is_waiting)
+                    # The comparison is also false once the write itself has committed, which an
+                    # attempt then shows.
+                    remaining_seconds = SLOWNESS_CHECK_SECONDS if is_justified else timeout
                     extended_seconds += (
                         SLOWNESS_CHECK_SECONDS if is_justified else extension.seconds
                     )

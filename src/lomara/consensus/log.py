@@ -6,6 +6,7 @@ import secrets
 import struct
 import time
 import zlib
+from collections.abc import Callable
 from typing import NamedTuple
 
 import msgspec
@@ -53,7 +54,7 @@ logger = logging.getLogger(__name__)
 
 READ_TIMEOUT_SECONDS = 1.0
 WRITE_TIMEOUT_SECONDS = 1.5
-# While etcd has a leader and is only slow. A successor's writes would be no faster.
+# While etcd is slow or elects a leader. A successor's writes would be no faster.
 SLOW_APPEND_TIMEOUT_SECONDS = 10.0
 # etcd limits a request to 1.5 MiB, and some releases limit a gateway response to 4 MiB.
 CHUNK_BYTES = 32_768
@@ -100,6 +101,8 @@ class ReplicatedLog:
         self._generation = 0  # At the last load.
         self._owned_head: Head | None = None
         self.last_append: Append | None = None  # Since the last load.
+        # Called while an append that is past WRITE_TIMEOUT_SECONDS waits for a quorum.
+        self.on_quorum_lost: Callable[[], None] = lambda: None
 
     async def close(self) -> None:
         await self._client.close()
@@ -304,6 +307,7 @@ class ReplicatedLog:
                     [get_key(self._keys.head)],
                     timeout=WRITE_TIMEOUT_SECONDS,
                     slow_timeout=SLOW_APPEND_TIMEOUT_SECONDS,
+                    on_quorum_lost=self.on_quorum_lost,
                 )
                 # A comparison also fails when a duplicate of this request has committed.
                 actual = new_head if result.succeeded else decode_head(result.get_value(0))

@@ -138,7 +138,7 @@ class AccessRecorder:
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(REPLICATION_TIMEOUT_SECONDS):
                 while self._replicated < required:
-                    if not term.is_active:
+                    if not term.is_serving:
                         await term.wait_for_commit()  # Raises.
                     if self._replication is None or self._replication.done():
                         self._replication = self.background_tasks.start(self._save_on_majority())

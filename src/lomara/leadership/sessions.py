@@ -52,6 +52,9 @@ class SessionMonitor:
             for worker_name in self._last_frame_times:
                 self._last_frame_times[worker_name] += step_seconds
 
+    def restart_timeouts(self) -> None:
+        self._last_frame_times.clear()
+
     def _get_silent_seconds(self, worker_name: str) -> float:
         """A new leader counts from its own start."""
         if worker_name in self.queued_workers:

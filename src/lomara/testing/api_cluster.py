@@ -19,11 +19,12 @@ import msgspec
 import numpy as np
 from aiohttp import web
 
-from lomara.config import NodeSpec, load_node_config
+from lomara.config import NodeConfig, NodeSpec, load_node_config
 from lomara.consensus.log import LogTail, ReplicatedLog
 from lomara.coordinator.api.routes import add_routes
 from lomara.coordinator.links.handler import handle_link
 from lomara.coordinator.replication.driver import Driver
+from lomara.coordinator.replication.leader_probe import PortState, probe_coordinator
 from lomara.core.state import ClusterState, Job
 from lomara.deployment.initialize import ClusterDirectory, create_cluster
 from lomara.leadership.controller import Controller
@@ -111,6 +112,12 @@ class ApiCluster:
     @property
     def state(self) -> ClusterState:
         return self._get_leader_driver().controller.state
+
+    async def probe_coordinator(self, config: NodeConfig, name: str) -> PortState:
+        """The process of a paused or partitioned log would complete no handshake."""
+        state, log = await probe_coordinator(config, name), self.logs[name]
+        is_silent = state is PortState.RESPONSIVE and (log.is_paused or log.is_partitioned)
+        return PortState.SILENT if is_silent else state
 
     def _get_leader_driver(self) -> Driver:
         assert self.leader, "no coordinator is the leader"
@@ -280,7 +287,11 @@ async def start_api_cluster(path: Path, time_scale: float = 1.0) -> AsyncIterato
         for name, listener in sockets.items():
             config = load_node_config(directory.get_node_directory(name))
             log = cluster.logs[name] = MemoryLog(name, shared_log)
-            driver = cluster.drivers[name] = Driver(config, cast(ReplicatedLog, log))
+            driver = cluster.drivers[name] = Driver(
+                config,
+                cast(ReplicatedLog, log),
+                check_coordinator=partial(cluster.probe_coordinator, config),
+            )
             app = web.Application()
             app.router.add_get(link.LINK_PATH, partial(handle_link, driver, config))
             add_routes(app, driver, config)

@@ -15,7 +15,7 @@ from lomara.consensus.log import LeadershipLost, LogCompacted, LogTail, Replicat
 from lomara.coordinator.replication.leader_probe import (
     CoordinatorCheck,
     LeaderProbe,
-    is_coordinator_listening,
+    probe_coordinator,
 )
 from lomara.coordinator.replication.snapshots import SnapshotWriter
 from lomara.coordinator.replication.standby import FollowerReport, StandbySelector
@@ -39,8 +39,6 @@ URGENT_LOAD_SECONDS = 0.9
 # stalled_log_seconds, and for this many takeover timeouts afterwards, in which the workers link to
 # the new leader.
 FAILOVER_TIMEOUT_COUNT = 2
-# With less of the timeout left, a probe of a silent leader could only delay the takeover.
-MIN_PROBE_GAIN_SECONDS = 0.3
 # The delay of a coordinator that has resigned, if the leader has failed instead of resigning.
 # It may be the only possible successor.
 RESIGNED_FAILOVER_DELAY_SECONDS = 2 * PROGRESS_POLL_INTERVAL_SECONDS
@@ -77,7 +75,7 @@ class Driver:
         self._log = log
         self._snapshots = SnapshotWriter(config, log)
         self._takeover = TakeoverTimeout(config.timing)
-        check_coordinator = check_coordinator or partial(is_coordinator_listening, config)
+        check_coordinator = check_coordinator or partial(probe_coordinator, config)
         self._probe = LeaderProbe(check_coordinator)
         self.standby = StandbySelector(config, check_coordinator)
         self._index = 0  # Of the last applied batch.
@@ -91,7 +89,7 @@ class Driver:
         self._link_request_times: dict[str, float] = {}  # Of the refused ones, by node.
         self._gateway_request_times: dict[str, float] = {}  # Of all, by site.
         self.controller = self._create_controller()
-        self.leader: str | None = None  # None while there is no quorum.
+        self._leader: str | None = None
         # Whether the state is committed, and has reached the log's head since it was loaded.
         self.is_current_follower = False
         self.is_lagging = True  # Its last read ended before the log's head.
@@ -104,8 +102,14 @@ class Driver:
         return Controller(state, timing=self._config.timing)
 
     @property
+    def leader(self) -> str | None:
+        """None while there is no quorum."""
+        term = self._term
+        return None if term and term.is_active and not term.is_serving else self._leader
+
+    @property
     def is_leader(self) -> bool:
-        return self._term is not None and self._term.is_active
+        return self._term is not None and self._term.is_serving
 
     @property
     def has_current_replica(self) -> bool:
@@ -124,7 +128,7 @@ class Driver:
         return None if self.has_term else self.standby.create_report(self.is_current_follower)
 
     def get_term(self) -> Term:
-        if self._term is None or not self._term.is_active:
+        if self._term is None or not self._term.is_serving:
             raise LomaraError("no_quorum", f"no quorum: {self._config.name} does not lead")
         return self._term
 
@@ -198,12 +202,13 @@ class Driver:
             self._term = Term(
                 self._config, self._log, self.controller, self._snapshots, clock_origin
             )
-            self.leader, self._failover_end_time = self._config.name, -math.inf
+            self._log.on_quorum_lost = self._term.record_quorum_loss
+            self._leader, self._failover_end_time = self._config.name, -math.inf
             try:
                 await self._term.run(epoch, self._index)
             except LeadershipLost as error:
                 logger.warning("leadership lost: %s", error)
-            self.leader = self._term = None
+            self._leader = self._term = None
             self._record_replica()
 
     def _must_replay(self) -> bool:
@@ -224,9 +229,9 @@ class Driver:
             except LogCorrupt:
                 raise
             except LomaraError:
-                self.leader, progress_time, self._failover_end_time = None, get_time(), -math.inf
+                self._leader, progress_time, self._failover_end_time = None, get_time(), -math.inf
             else:
-                self.leader = head.leader if head.leader not in ("", self._config.name) else None
+                self._leader = head.leader if head.leader not in ("", self._config.name) else None
                 self.standby.has_resigned = self._get_resignation_delay_seconds(head.epoch) > 0
                 if position != (head.epoch, head.index):
                     position, progress_time = (head.epoch, head.index), get_time()
@@ -254,7 +259,7 @@ class Driver:
         self.standby.record_state(len(state.boxes), self._config.name in state.draining_nodes)
 
     async def _avoid_corrupt_member(self, error: Exception) -> None:
-        self.leader, self.is_current_follower, self._has_read_corrupt_log = None, False, True
+        self._leader, self.is_current_follower, self._has_read_corrupt_log = None, False, True
         self._log.avoid_corrupt_member(str(error))
         await asyncio.sleep(CORRUPTION_RETRY_SECONDS)
 
@@ -265,7 +270,7 @@ class Driver:
             except LogCorrupt:
                 raise
             except LomaraError:
-                self.leader = None
+                self._leader = None
                 await asyncio.sleep(POLL_INTERVAL_SECONDS)
             else:
                 self.controller = self._create_controller()
@@ -298,7 +303,7 @@ class Driver:
             try:
                 tail = await self._log.read(self._index)
                 has_leader = tail.leader not in ("", self._config.name)
-                self.leader = tail.leader if has_leader and not self.upgrade.is_pending else None
+                self._leader = tail.leader if has_leader and not self.upgrade.is_pending else None
                 if position != (tail.epoch, tail.head_index):
                     position, progress_time = (tail.epoch, tail.head_index), get_time()
                     self._probe.record_progress()
@@ -306,6 +311,8 @@ class Driver:
                     revision, renewal_time = tail.head_revision, get_time()
                     self._probe.record_progress()
                 silence_start_time = max(progress_time, renewal_time)
+                if get_time() - read_time > timing.usual_batch_seconds:
+                    self._probe.record_slow_read()
                 await self._apply_tail(tail)
                 self.is_lagging = self._index < tail.head_index
                 if self.is_lagging:
@@ -320,12 +327,14 @@ class Driver:
                 timeout = self._takeover.get_seconds(time.monotonic())
                 if read_time > progress_time + timing.stalled_log_seconds:
                     self._failover_end_time = read_time + FAILOVER_TIMEOUT_COUNT * timeout
-                    remaining_seconds = silence_start_time + timeout - get_time()
-                    if has_leader and remaining_seconds > MIN_PROBE_GAIN_SECONDS:
-                        await self._probe.probe_leader(tail.leader)
-                timeout = self._takeover.get_seconds(time.monotonic(), self._probe.is_leader_gone)
                 has_resigned = tail.epoch == self._logged_resignation_epoch
-                silence_end_time = progress_time if has_resigned else silence_start_time + timeout
+                is_silent = get_time() > silence_start_time + timing.stalled_log_seconds
+                if has_leader and is_silent and not has_resigned:
+                    await self._probe.probe_leader(tail.leader)
+                timeout = self._takeover.get_seconds(time.monotonic(), self._probe.is_leader_gone)
+                grace_end_time = self._probe.get_grace_end_time(silence_start_time, timing)
+                silence_end_time = max(silence_start_time + timeout, grace_end_time)
+                silence_end_time = progress_time if has_resigned else silence_end_time
                 takeover_time = max(silence_end_time, quorum_time + timing.quorum_recovery_seconds)
                 takeover_time += self._get_resignation_delay_seconds(tail.epoch)
                 takeover_time += self._get_successor_delay_seconds(tail.leader)
@@ -340,7 +349,8 @@ class Driver:
             except (LogCompacted, LogCorrupt, LaterFormatError):
                 raise
             except LomaraError:
-                self.leader, quorum_time, self._failover_end_time = None, get_time(), -math.inf
+                self._leader, quorum_time, self._failover_end_time = None, get_time(), -math.inf
+                self._probe.record_slow_read(has_failed=True)
             await asyncio.sleep(delay_seconds)
 
     async def _take_over(self, tail: LogTail, overdue_seconds: float) -> bool:
@@ -378,7 +388,7 @@ class Driver:
     def _apply_batch(self, batch: bytes) -> None:
         try:
             if is_earlier_format(batch) and (self.upgrade.is_pending or self._index == 0):
-                self.leader = None
+                self._leader = None
                 self.upgrade.replay_batch(batch)
                 return
             commands = decode_batch(batch)

@@ -95,8 +95,21 @@ class Term:
         self.cell_links: dict[int, FrameSender] = {}  # To the root, or on the root by cell.
         self.cell_epochs: dict[int, int] = {}  # On the root: of each cell's latest linked leader.
         self.is_active = True
+        self._has_quorum = True
         self.ended = asyncio.Event()
         self.start_time = self.get_cluster_time()
+
+    @property
+    def is_serving(self) -> bool:
+        """Without a quorum it refuses requests and new links, but keeps its state and its links."""
+        return self.is_active and self._has_quorum
+
+    def record_quorum_loss(self) -> None:
+        """It lasts until the append in progress commits."""
+        if self._has_quorum:
+            logger.warning("waiting for a quorum")
+        self._has_quorum = False
+        _resolve_waiters(self._commit_waiters, False)
 
     async def wait_for_capacity(
         self, flow: Flow, byte_count: int = 0, *, is_started: bool = False
@@ -193,7 +206,7 @@ class Term:
 
         While batches are paced, only an urgent caller gets one early.
         """
-        if self.is_active:
+        if self.is_serving:
             waiter = asyncio.get_running_loop().create_future()
             self._commit_waiters.append(waiter)
             self._wakeup.set()
@@ -391,6 +404,9 @@ class Term:
 
         await self._append_while_planning(epoch, index, batch)
 
+        if not self._has_quorum or get_time() - start_time > self.timing.unresponsive_seconds:
+            controller.sessions.restart_timeouts()  # The workers' frames met the same delay.
+        self._has_quorum = True
         pause_seconds = self._deferral_pacer.record_append(
             start_time, get_time(), deferred_bytes, len(batch)
         )
