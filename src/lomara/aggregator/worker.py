@@ -38,9 +38,12 @@ from lomara.security.expiry import read_expiry_time
 from lomara.storage.blob_service import BlobService
 from lomara.storage.spool import Spool
 from lomara.transport.connection import Connection
+from lomara.transport.link_budget import LINK_BUDGET, TransferPriority, use_priority
 from lomara.transport.messages import (
     BlobRequest,
+    GetRange,
     PrefetchModel,
+    PutStripe,
     PutSum,
     ServerRequest,
     Stored,
@@ -66,6 +69,26 @@ def _describe_worker(config: NodeConfig, index: int) -> link.WorkerInfo:
         shared_address=config.get_shared_address(spec),
         version=get_version(),
     )
+
+
+def _list_probe_addresses(directory: link.Directory, own_node: str) -> list[str]:
+    """Return an address of each other node, in an order that all workers of own_node share."""
+    workers = sorted(directory.workers, key=lambda x: (x.node < own_node, x.name))
+    return list({x.node: x.peer_address for x in workers if x.node != own_node}.values())
+
+
+def _get_order_priority(order: link.Order) -> TransferPriority:
+    is_awaited = (
+        order.is_urgent
+        if isinstance(order, link.CompactSums)
+        else not isinstance(order, link.AccumulateSums)
+    )
+    return TransferPriority.PUBLICATION if is_awaited else TransferPriority.SUM
+
+
+def _get_request_priority(request: ServerRequest) -> TransferPriority:
+    is_awaited = isinstance(request, PutStripe | GetRange)
+    return TransferPriority.PUBLICATION if is_awaited else TransferPriority.SUM
 
 
 class Worker(IngestWorker[WorkerContext, HoldingSumWriter]):
@@ -104,6 +127,7 @@ class Worker(IngestWorker[WorkerContext, HoldingSumWriter]):
             self._context.blobs.run_probes(self._context.link.get_cluster_time)
         )
         self._context.tasks.start(self._context.blobs.run_disk_checks())
+        self._context.tasks.start(LINK_BUDGET.run())
         if self._index == 0:
             self._context.tasks.start(self._context.blobs.run_scrub())
             self._context.tasks.start(self._context.blobs.watch_directory())
@@ -136,13 +160,15 @@ class Worker(IngestWorker[WorkerContext, HoldingSumWriter]):
         connection.stream.weight = NODE_STREAM_WEIGHT
         if isinstance(request, BlobRequest):
             sender = peer.identity.name if peer.identity else ""
-            await self._blob_service.handle_request(connection, request, sender)
+            with use_priority(_get_request_priority(request)):
+                await self._blob_service.handle_request(connection, request, sender)
         elif isinstance(request, PrefetchModel):
             if request.previous_id in self._context.layouts:
                 self._rounds.prefetch_model(request.model, request.job)
             connection.send_header(Stored())
         else:
-            await self._subtotals.handle_request(connection, request)
+            with use_priority(_get_request_priority(request)):
+                await self._subtotals.handle_request(connection, request)
 
     def on_link_opened(self, is_new_session: bool) -> None:
         super().on_link_opened(is_new_session)
@@ -187,7 +213,8 @@ class Worker(IngestWorker[WorkerContext, HoldingSumWriter]):
                 | link.AggregateRound()
                 | link.ComposeJob()
             ):
-                self._rounds.start_order(order)
+                with use_priority(_get_order_priority(order)):
+                    self._rounds.start_order(order)
             case link.StoreSum(blob_id):
                 self._sums.release_sum(blob_id)
             case link.SendReports():
@@ -197,13 +224,15 @@ class Worker(IngestWorker[WorkerContext, HoldingSumWriter]):
             case link.PrepareRound():
                 self._rounds.preparations.start_preparation(order)
             case link.CopyBlob(blob, progress_seconds):
-                context.tasks.start(context.blobs.repair_copy(blob, progress_seconds))
+                with use_priority(TransferPriority.REPAIR):
+                    context.tasks.start(context.blobs.repair_copy(blob, progress_seconds))
             case link.DeleteBlobs(blob_ids):
                 self._delete_blobs(blob_ids)
             case link.ListBlobs():
                 context.tasks.start(context.blobs.report_inventory(order))
             case link.Directory():
                 context.blobs.peers.client.set_timeout(order.peer_timeout_seconds)
+                LINK_BUDGET.set_peers(_list_probe_addresses(order, context.node))
                 super().on_order(order)
                 self._sums.set_draining(context.node in order.draining_nodes)
             case _:

@@ -22,6 +22,7 @@ from lomara.protocol.tensors import create_hasher
 from lomara.protocol.values import Blob, create_blob_id
 from lomara.storage.copy_plan import CopyPlan
 from lomara.transport.connection import Connection
+from lomara.transport.link_budget import LINK_BUDGET
 from lomara.transport.node_client import NodeTransferClient
 
 logger = logging.getLogger(__name__)
@@ -260,7 +261,9 @@ class BlobPeers:
                     timeout=MIN_HEDGE_SECONDS + HEDGE_FACTOR * cost_bytes * self._seconds_per_byte,
                     return_when=asyncio.FIRST_COMPLETED,
                 )
-                spare_count = min(spare_count + (not finished), max_spare_count)
+                # A spare would only share this node's congested link with the copy that is late.
+                is_late = not finished and not LINK_BUDGET.is_congested
+                spare_count = min(spare_count + is_late, max_spare_count)
                 for task in finished:
                     worker = running.pop(task)
                     try:

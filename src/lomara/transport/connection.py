@@ -10,6 +10,7 @@ from typing import TypeVar
 import msgspec
 
 from lomara.protocol.errors import LomaraError
+from lomara.transport.link_budget import LINK_BUDGET
 from lomara.transport.messages import MAX_HEADER_BYTES
 from lomara.transport.quantum import count_transfer
 from lomara.transport.stream import READ_BYTES, SMALL_WRITE_BYTES, Stream, get_read_bytes
@@ -88,7 +89,10 @@ class Connection:
     async def send_body(self, data: memoryview, pace: Pacer | None = None) -> None:
         while data:
             size = len(data) if pace is None else await pace(len(data))
-            with count_transfer(size):
+            with (
+                count_transfer(size),
+                LINK_BUDGET.track_transfer(self.stream, size, is_outgoing=True),
+            ):
                 self.stream.write(data[:size])
                 has_waited = await self.stream.drain()
             data = data[size:]
@@ -117,8 +121,9 @@ class Connection:
 
     async def receive_into(self, destination: memoryview, consume: Consumer | None = None) -> None:
         """Fill `destination`, and pass each part to `consume` while it is in the CPU cache."""
-        with count_transfer(len(destination)):
-            await self._receive(len(destination), destination, consume)
+        size = len(destination)
+        with count_transfer(size), LINK_BUDGET.track_transfer(self.stream, size, is_outgoing=False):
+            await self._receive(size, destination, consume)
 
     async def receive_stream(self, size: int, consume: Consumer) -> None:
         """Pass the next `size` bytes to `consume`, without keeping them."""

@@ -1,0 +1,203 @@
+"""Divides a saturated link among a worker's transfers, and keeps its queue short for the quorum.
+
+It limits what a socket sends by its pacing rate, and what it receives by its window, so the peer
+takes no part. Until a queue appears, it limits nothing. See journal/narrow-links.md.
+"""
+
+import asyncio
+import contextlib
+import enum
+import math
+import socket
+import time
+import weakref
+from collections.abc import Collection, Iterator
+from contextvars import ContextVar
+from dataclasses import dataclass
+
+from lomara.protocol.addresses import is_loopback, parse_address
+from lomara.runtime.concurrency import BackgroundTasks
+from lomara.transport.link_rate import LinkRate
+from lomara.transport.queue_probe import QueueProbe, QueueSample
+from lomara.transport.stream import Stream
+from lomara.transport.tcp_info import TcpInfo, read_tcp_info
+
+# Real seconds between two steps: while transfers are limited, while they are not, and without any.
+LIMITED_STEP_SECONDS = 0.05
+UNLIMITED_STEP_SECONDS = 0.1
+IDLE_PROBE_SECONDS = 2.0
+CONGESTED_SECONDS = 2.0  # For which the link counts as congested after an excessive queue.
+# All workers slow down at the same wall time, so that their probes see the path without a queue.
+DRAIN_INTERVAL_SECONDS = 7.0
+DRAIN_SECONDS = 0.3
+DRAIN_FACTOR = 0.25
+MAX_PROBED_NODE_COUNT = 2
+MIN_TRACKED_BYTES = 32 * 1024  # Of a transfer, while nothing is limited.
+MIN_WINDOW_SEGMENT_COUNT = 3  # With fewer, a transfer waits for delayed acknowledgments.
+_MAX_OPTION_VALUE = 2**31 - 1
+_SO_MAX_PACING_RATE = 47  # Linux. Python 3.11 lacks the name.
+_UNTRACKED = contextlib.nullcontext()
+
+
+class TransferPriority(enum.IntEnum):
+    """The value is a transfer's weight."""
+
+    PUBLICATION = 64
+    SUM = 4  # Also a box's or a gateway's upload and download.
+    REPAIR = 1
+
+
+_priority = ContextVar("transfer_priority", default=TransferPriority.SUM)
+
+
+@contextlib.contextmanager
+def use_priority(priority: TransferPriority) -> Iterator[None]:
+    """Apply it to the block's transfers, and to those of the tasks that the block starts."""
+    token = _priority.set(priority)
+    try:
+        yield
+    finally:
+        _priority.reset(token)
+
+
+def get_priority() -> TransferPriority:
+    return _priority.get()
+
+
+@dataclass
+class _Transfer:
+    """One direction of a connection, while it has a body or the kernel has bytes of one."""
+
+    socket: socket.socket
+    is_outgoing: bool
+    info: TcpInfo  # At the last step.
+    weight: int = 0
+    is_running: bool = False
+    bytes_per_second: float = math.inf
+
+    def __enter__(self) -> None:
+        self.is_running = True
+
+    def __exit__(self, *exception_info: object) -> None:
+        self.is_running = False
+
+    @property
+    def is_finished(self) -> bool:
+        has_output = self.info.unsent_bytes or self.info.unacknowledged_segment_count
+        return not (self.is_running or (self.is_outgoing and has_output))
+
+    def count_new_bytes(self) -> int:
+        previous, self.info = self.info, read_tcp_info(self.socket)
+        if self.is_outgoing:
+            return self.info.acknowledged_bytes - previous.acknowledged_bytes
+        return self.info.received_bytes - previous.received_bytes
+
+
+class LinkBudget:
+    def __init__(self) -> None:
+        self._rate = LinkRate()
+        self._probe = QueueProbe()
+        self._sample = QueueSample(0.0, 0.0, -math.inf)
+        self._transfers: dict[tuple[Stream, bool], _Transfer] = {}
+        self._weights = {True: 0, False: 0}  # Of those, by is_outgoing.
+        # An idle connection keeps its limits, because TCP cannot take back a window.
+        self._limited_sockets: weakref.WeakSet[socket.socket] = weakref.WeakSet()
+
+    @property
+    def is_congested(self) -> bool:
+        return time.monotonic() < self._rate.congestion_time + CONGESTED_SECONDS
+
+    def set_peers(self, addresses: Collection[str]) -> None:
+        """`addresses` has a listening host:port of each other node, in the order of preference."""
+        remote = [address for address in addresses if not is_loopback(parse_address(address)[0])]
+        self._probe.set_addresses(remote[:MAX_PROBED_NODE_COUNT])
+
+    def track_transfer(
+        self, stream: Stream, size: int, *, is_outgoing: bool
+    ) -> contextlib.AbstractContextManager[None]:
+        """Enclose the sending or the receiving of `size` bytes of a body."""
+        if not self._probe.paths or (size < MIN_TRACKED_BYTES and not self._rate.is_limited):
+            return _UNTRACKED
+        if (transfer := self._transfers.get((stream, is_outgoing))) is None:
+            connected = stream.get_extra_info("socket")
+            try:
+                if connected is None or connected.getpeername()[0] == connected.getsockname()[0]:
+                    return _UNTRACKED
+                transfer = _Transfer(connected, is_outgoing, read_tcp_info(connected))
+            except OSError:  # The transfer itself reports the lost connection.
+                return _UNTRACKED
+            self._transfers[stream, is_outgoing] = transfer
+        if (weight := _priority.get()) != transfer.weight:
+            self._weights[is_outgoing] += weight - transfer.weight
+            transfer.weight = weight
+            if self._rate.is_limited:
+                self._limit_transfer(transfer)
+        return transfer
+
+    async def run(self) -> None:
+        tasks, step_time, probe_time = BackgroundTasks(), time.monotonic(), -math.inf
+        try:
+            while True:
+                seconds = LIMITED_STEP_SECONDS if self._rate.is_limited else UNLIMITED_STEP_SECONDS
+                await asyncio.sleep(seconds if self._probe.paths else IDLE_PROBE_SECONDS)
+                previous_time, step_time = step_time, time.monotonic()
+                self.run_step(step_time, step_time - previous_time)
+                if self._transfers or step_time >= probe_time + IDLE_PROBE_SECONDS:
+                    probe_time = step_time
+                    self._probe.start_probes(tasks)
+        finally:
+            self._probe.set_addresses([])
+            await tasks.close()
+
+    def run_step(self, now: float, seconds: float) -> None:
+        """`seconds` have passed since the last step."""
+        byte_counts, is_used = {True: 0, False: 0}, False
+        weight = max(self._weights.values())
+        for key, transfer in list(self._transfers.items()):
+            with contextlib.suppress(OSError):
+                byte_counts[transfer.is_outgoing] += (byte_count := transfer.count_new_bytes())
+                is_used |= 2 * byte_count >= transfer.bytes_per_second * seconds
+                if not transfer.is_finished:
+                    continue
+            del self._transfers[key]
+            self._weights[transfer.is_outgoing] -= transfer.weight
+        rate = self._rate
+        rate.record_throughput(max(byte_counts.values()), seconds)
+        if weight and (sample := self._probe.get_sample(now)):
+            self._sample = sample
+            rate.update_rate(now, sample, weight, is_used and not _is_draining())
+        rate.release_if_due(now)
+        if rate.is_limited:
+            for transfer in self._transfers.values():
+                self._limit_transfer(transfer)
+        while not rate.is_limited and self._limited_sockets:
+            connected = self._limited_sockets.pop()
+            with contextlib.suppress(OSError):
+                connected.setsockopt(socket.SOL_SOCKET, _SO_MAX_PACING_RATE, -1)
+                connected.setsockopt(socket.IPPROTO_TCP, socket.TCP_WINDOW_CLAMP, _MAX_OPTION_VALUE)
+
+    def _limit_transfer(self, transfer: _Transfer) -> None:
+        """Give it the window that yields its part of the rate while the queue is at its target."""
+        rate, info, sample = self._rate, transfer.info, self._sample
+        fraction = transfer.weight / self._weights[transfer.is_outgoing]
+        transfer.bytes_per_second = fraction * rate.bytes_per_second
+        # A connection without a sample of its round trip reports 2**32 - 1.
+        microseconds = min(info.min_round_trip_microseconds, info.round_trip_microseconds)
+        base_seconds = max(microseconds / 1e6, sample.base_seconds)
+        window_bytes = transfer.bytes_per_second * (base_seconds + rate.target_seconds)
+        window_bytes *= DRAIN_FACTOR if _is_draining() else 1.0
+        limit = max(window_bytes, MIN_WINDOW_SEGMENT_COUNT * info.segment_bytes)
+        level, option = socket.IPPROTO_TCP, socket.TCP_WINDOW_CLAMP
+        if transfer.is_outgoing:
+            level, option = socket.SOL_SOCKET, _SO_MAX_PACING_RATE
+            limit /= base_seconds + max(rate.target_seconds, sample.queue_seconds)
+        with contextlib.suppress(OSError):
+            transfer.socket.setsockopt(level, option, int(min(limit, _MAX_OPTION_VALUE)))
+            self._limited_sockets.add(transfer.socket)
+
+
+def _is_draining() -> bool:
+    return time.time() % DRAIN_INTERVAL_SECONDS < DRAIN_SECONDS
+
+
+LINK_BUDGET = LinkBudget()  # Of this process. Only a node's worker gives it peers and runs it.
