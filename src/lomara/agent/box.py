@@ -232,15 +232,15 @@ class Box:
         return self._connection.address if self._connection else None
 
     async def _maintain_connection(self) -> None:
-        selector, address = self._selector, ""
+        selector, address, reason = self._selector, "", ""
         failure_count = 0
         while True:
             backoff = 2 ** min(failure_count, 10)
-            start_time, reason = time.monotonic(), ""
+            start_time, close_reason, reason = time.monotonic(), reason, ""
             try:
                 connection, selector.gateway_connection = selector.gateway_connection, None
                 if connection is None:
-                    address = await selector.select_address(address, failure_count)
+                    address = await selector.select_address(address, failure_count, close_reason)
                     timeout_seconds = MIN_CONNECT_TIMEOUT_SECONDS * backoff**0.5
                     connection = await self._connector.open_control_connection(
                         address,

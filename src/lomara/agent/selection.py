@@ -14,6 +14,7 @@ from lomara.agent.lease import LeaseContext
 from lomara.protocol.box import SiteGateways
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.gateways import split_gateway_address
+from lomara.protocol.reconnection import FALLBACK_LIMIT_MESSAGE, LINK_RESET_MESSAGE
 from lomara.runtime.backoff import Backoff
 
 logger = logging.getLogger(__name__)
@@ -51,9 +52,14 @@ class WorkerSelector:
         # Open before the box leaves the cluster's node, so that it is offline only for its Hello.
         self.gateway_connection: ControlConnection | None = None
 
-    async def select_address(self, failed_address: str, failure_count: int) -> str:
-        """Return the next worker to try. With a failure_count of 0, a new pass begins."""
-        if not failure_count:
+    async def select_address(self, failed_address: str, failure_count: int, reason: str) -> str:
+        """Return the next worker to try. With a failure_count of 0, a new pass begins.
+
+        `reason` is that for which the attempt or the connection at failed_address has ended.
+        """
+        if reason.endswith(LINK_RESET_MESSAGE) and split_gateway_address(failed_address)[0]:
+            return failed_address  # It has just reached the leader.
+        if not failure_count or reason.endswith(FALLBACK_LIMIT_MESSAGE):
             self._candidates = []
         self._candidates = list(filter(self._is_address_allowed, self._candidates))
         if not self._candidates:

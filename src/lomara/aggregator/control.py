@@ -41,7 +41,7 @@ from lomara.protocol.box import (
 )
 from lomara.protocol.duplicates import DUPLICATE_NAME_MESSAGE, STANDBY_HEADER
 from lomara.protocol.errors import RETRYABLE_CODES, LomaraError
-from lomara.protocol.gateways import group_gateways
+from lomara.protocol.gateways import group_gateways, split_gateway_address
 from lomara.protocol.link import (
     BoxJoined,
     BoxLeft,
@@ -52,6 +52,7 @@ from lomara.protocol.link import (
     SendSlices,
     WelcomeBox,
 )
+from lomara.protocol.reconnection import FALLBACK_LIMIT_MESSAGE, LINK_RESET_MESSAGE
 from lomara.protocol.values import parse_lease_id
 from lomara.protocol.versions import VERSION_HEADER, filter_version
 from lomara.transport.channels import Channel, Multiplexer, is_channel_message
@@ -70,6 +71,10 @@ MAX_JOINING_COUNT = 2000
 # A token bucket per connection, in real time. The burst covers a Resolve for each uploaded lease.
 MESSAGE_BURST_COUNT = 2048
 MESSAGES_PER_SECOND = 1000
+# A node's worker admits the boxes of sites with a gateway at this rate, in cluster time. The burst
+# covers one site's failure, and the rate keeps a failure of all gateways from overloading it.
+FALLBACK_BURST_COUNT = 100
+FALLBACKS_PER_SECOND = 10
 
 HELLO_TIMEOUT_SECONDS = 10.0
 
@@ -171,6 +176,7 @@ class ControlService:
         self._bulk_addresses: dict[str, str] = {}  # By worker name.
         self._control_addresses: list[str] = []
         self._gateways: dict[str, SiteGateways] = {}  # By site.
+        self._fallback_refill_time = -math.inf  # When the whole burst is available again.
 
     @property
     def box_count(self) -> int:
@@ -284,7 +290,7 @@ class ControlService:
 
     def reset_connections(self, is_new_session: bool) -> None:
         """Make the boxes rejoin whose Welcome may be lost, or all if the leader forgot them."""
-        error = LomaraError("unavailable", "the worker's link to the leader was reset")
+        error = LomaraError("unavailable", LINK_RESET_MESSAGE)
         for connection in list(self._connections.values() if is_new_session else self._joining):
             if connection.box:
                 connection.close(error)
@@ -423,6 +429,8 @@ class ControlService:
             )
         self._context.access.check_box(connection.peer, hello.box, hello.site)
         self._context.link.check_queue_space(hello.box)
+        if hello.site in self._gateways and not split_gateway_address(self._bulk_address)[0]:
+            self._admit_fallback()
         connection.box, connection.site = hello.box, hello.site
         if INLINE_FEATURE in hello.capacity.features:
             connection.inline_recipient = InlineRecipient(connection.socket, hello.capacity)
@@ -431,6 +439,14 @@ class ControlService:
         self._context.link.send_report(
             BoxJoined(connection.id, hello, serial, connection.is_standby, connection.version)
         )
+
+    def _admit_fallback(self) -> None:
+        now = self._context.clock.get_time()
+        interval = self._context.cluster_clock.to_real_seconds(1 / FALLBACKS_PER_SECOND)
+        refill_time = max(now, self._fallback_refill_time)
+        if refill_time - now >= FALLBACK_BURST_COUNT * interval:
+            raise LomaraError("overloaded", FALLBACK_LIMIT_MESSAGE)
+        self._fallback_refill_time = refill_time + interval
 
     def remove_connection(self, connection: _Connection) -> None:
         del self._connections[connection.id]

@@ -149,9 +149,12 @@ class LinkDialer(ABC):
         """Return 1 to 3. Paced frames are further apart, and many probes slow a coordinator."""
         return 1 + self._frame_interval / self._timing.heartbeat_seconds
 
-    def _record_failover(self) -> None:
+    def _get_max_leaderless_seconds(self) -> float:
+        return self._timing.max_failover_seconds
+
+    def _extend_quorum(self, max_silent_seconds: float) -> None:
         """Only a leader's frame restores a quorum that is lost."""
-        if self.has_quorum and self._get_silent_seconds() < self._timing.max_failover_seconds:
+        if self.has_quorum and self._get_silent_seconds() < max_silent_seconds:
             self._quorum_clock_time = self._clock.get_time()
 
     def _record_refusal(self, address: str, headers: Mapping[str, str]) -> None:
@@ -161,8 +164,10 @@ class LinkDialer(ABC):
         addresses = self._settings.list_coordinators()
         min_time = now - self._timing.no_quorum_seconds
         count = sum(times.get(item, -math.inf) > min_time for item in addresses)
-        if FAILOVER_HEADER in headers or 2 * count > len(addresses):
-            self._record_failover()
+        if 2 * count > len(addresses):
+            self._extend_quorum(self._get_max_leaderless_seconds())
+        elif FAILOVER_HEADER in headers:
+            self._extend_quorum(self._timing.max_failover_seconds)
 
     def _start_probes(self, http: aiohttp.ClientSession) -> None:
         """Ask all coordinators at once, so that a paused one delays nothing."""
@@ -199,6 +204,8 @@ class LinkDialer(ABC):
             if response.status == 503:
                 self._record_refusal(address, response.headers)
                 return
+            if response.status == 426:  # A leader that answers is slow, and not out of reach.
+                self._extend_quorum(self._timing.max_failover_seconds)
             async with asyncio.timeout(HANDSHAKE_TIMEOUT_SECONDS * factor):
                 socket = await http.ws_connect(
                     url,

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import math
 import time
 from collections import deque
 from typing import Any, NamedTuple, Protocol
@@ -148,6 +149,10 @@ class LeaderLink(LinkDialer):
 
     def _get_timeout_factor(self) -> float:
         return GATEWAY_TIMEOUT_FACTOR if self._listener.get_info().site else 1
+
+    def _get_max_leaderless_seconds(self) -> float:
+        """A gateway's boxes would wait for the next leader at the cluster's own nodes."""
+        return math.inf if self._listener.get_info().site else super()._get_max_leaderless_seconds()
 
     def _encode_hello(self) -> bytes:
         info, round_ids = self._listener.get_info(), self._listener.get_aggregating_round_ids()

@@ -122,8 +122,8 @@ class LocalMember:
     def has_seed(self) -> bool:
         return os.path.exists(self.seed_path)
 
-    async def check_quorum(self, client: EtcdClient) -> bool:
-        return self.is_running and await client.check_quorum(self.client_url, QUORUM_CHECK_SECONDS)
+    async def check_quorum(self, client: EtcdClient, timeout: float = QUORUM_CHECK_SECONDS) -> bool:
+        return self.is_running and await client.check_quorum(self.client_url, timeout)
 
     def collect_exit(self) -> None:
         """Update `failure` if etcd has exited by itself. A removed member exits with status 0."""

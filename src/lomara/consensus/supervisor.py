@@ -34,7 +34,7 @@ from lomara.consensus.demotion import (
 )
 from lomara.consensus.endpoints import create_etcd_client, get_client_url
 from lomara.consensus.groups import get_minimum_report_count, list_diverged_nodes
-from lomara.consensus.maintenance import reclaim_space
+from lomara.consensus.maintenance import is_defragmentation_turn, reclaim_space
 from lomara.consensus.member import QUORUM_CHECK_SECONDS, LocalMember
 from lomara.consensus.membership import read_membership
 from lomara.consensus.participant import ColdStartParticipant
@@ -68,6 +68,9 @@ COLD_START_RETRY_SECONDS = 3.0
 # The first stopped node runs a cold start. If it does not, as when one of its links is broken,
 # each later one does after this much longer.
 COLD_START_TAKEOVER_SECONDS = 10.0
+# For a voter that has failed a check. A member without a leader fails it at once, and one that is
+# only slow must not be stopped for a cold start or a rejoin.
+SLOW_QUORUM_CHECK_SECONDS = 5.0
 MAINTENANCE_INTERVAL_SECONDS = 10.0
 REVOCATION_INTERVAL_SECONDS = 1.0
 ANNOUNCEMENT_LIFETIME_SECONDS = 60.0
@@ -147,7 +150,9 @@ class Supervisor:
             with contextlib.suppress(EtcdError, LomaraError):
                 # Before 3.4.20, a member with a full database also fails the quorum check.
                 if self._member.is_running:
-                    await reclaim_space(self._etcd, self._member.client_url)
+                    names = [node.name for node in self._config.cluster.coordinators]
+                    is_turn = is_defragmentation_turn(self._config.name, names, time.time())
+                    await reclaim_space(self._etcd, self._member.client_url, is_turn=is_turn)
                 if self._member.is_voter:
                     await self._repair.scrub_member()
                     await self._finish_removal()
@@ -189,6 +194,8 @@ class Supervisor:
         while True:
             member = self._member
             has_quorum = await member.check_quorum(self._etcd)
+            if member.is_voter and not has_quorum:
+                has_quorum = await member.check_quorum(self._etcd, SLOW_QUORUM_CHECK_SECONDS)
             was_voter, member.is_voter = member.is_voter, has_quorum
             if has_quorum != was_voter:
                 logger.info("the member votes" if has_quorum else "the member has no quorum")

@@ -14,9 +14,7 @@ RELEASE_SECONDS = 60.0  # The limit ends this long after the last excessive queu
 MIN_TARGET_SECONDS = 0.03
 MAX_TARGET_SECONDS = 0.15
 _TARGET_STEP_SECONDS = 0.008  # Added whenever the rate of a unit of weight falls by a factor of e.
-_MIN_TARGET_BYTES_PER_SECOND = (
-    50e6  # Of a unit of weight. From it on, the target is the least.
-)
+_MIN_TARGET_BYTES_PER_SECOND = 50e6  # Of a unit of weight. From it on, the target is the least.
 _THROUGHPUT_SECONDS = 0.25  # The time constant of the mean throughput.
 _PEAK_SECONDS = 60.0  # That of the decay of its peak.
 MAX_GROWTH = 0.25  # Of one step, with an empty queue.
