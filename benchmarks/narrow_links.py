@@ -14,7 +14,8 @@ import subprocess
 import sys
 import tempfile
 import tomllib
-from collections.abc import Iterator, Sequence
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import Any, Self
 from unittest import mock
@@ -35,7 +36,7 @@ from lomara.verification.history import FaultStart, Recorder
 NODE_HOSTS = {f"node{index}": f"10.77.{index}.2" for index in range(3)}
 HOSTS = NODE_HOSTS | {"fleet": "10.77.9.2"}  # The fleet's has the boxes, gateways and driver.
 PREFIX_VARIABLE = "NARROW_LINKS_PREFIX"  # Of the namespaces' names. Set inside the fleet's.
-SAMPLE_SECONDS = 0.25
+SAMPLE_SECONDS = 0.4
 LOG_TEXTS = {
     "term_count": "leading",
     "lost_leadership_count": "leadership lost",
@@ -92,16 +93,23 @@ class NamespacedCluster(LocalCluster):
         super()._start_group(name, [*entry, *command], *others, **options)
 
 
+def read_queues(namespaces: Iterable[str]) -> list[dict[str, Any]]:
+    prefix = os.environ[PREFIX_VARIABLE]
+    outputs = (run_command(f"tc -n {prefix}-{name} -s -j qdisc show") for name in namespaces)
+    return [queue for output in outputs for queue in json.loads(output) if queue["kind"] == "tbf"]
+
+
 class Monitor:
-    """Samples the inbound queues and the cluster's status, and kills the leader."""
+    """Samples the queues and the cluster's status, and kills the leader."""
 
     def __init__(self, arguments: argparse.Namespace) -> None:
         self._arguments = arguments
-        self._queue_seconds: list[float] = []  # The longest of each sample.
+        # By direction: the longest queue of each sample, and the queues of the last one.
+        self._queue_seconds: defaultdict[str, list[float]] = defaultdict(list)
+        self._queues: dict[str, list[dict[str, Any]]] = {}
         self._max_central_box_count = 0
         self._repair_seconds: float | None = None
         self._fault_time: float | None = None
-        self._queues: list[dict[str, Any]] = []
         self._log_counts: dict[str, int] = {}
 
     async def run(self, injector: FaultInjector, clock: WorkloadClock, record: Recorder) -> None:
@@ -120,12 +128,12 @@ class Monitor:
                 self._log_counts[key] = sum(log.count(text) for log in logs)
 
     async def _sample_queues(self) -> None:
-        command = f"tc -n {os.environ[PREFIX_VARIABLE]}-router -s -j qdisc show"
         while True:
-            queues = json.loads(await asyncio.to_thread(run_command, command))
-            self._queues = [queue for queue in queues if queue["kind"] == "tbf"]
-            backlog_bytes = max(queue["backlog"] for queue in self._queues)
-            self._queue_seconds.append(backlog_bytes / (self._arguments.mbit * 125_000))
+            for direction, names in (("inbound", ["router"]), ("outbound", NODE_HOSTS)):
+                queues = self._queues[direction] = await asyncio.to_thread(read_queues, names)
+                backlog_bytes = max(queue["backlog"] for queue in queues)
+                seconds = backlog_bytes / (self._arguments.mbit * 125_000)
+                self._queue_seconds[direction].append(seconds)
             await asyncio.sleep(SAMPLE_SECONDS)
 
     async def _sample_status(self, injector: FaultInjector, clock: WorkloadClock) -> None:
@@ -143,11 +151,13 @@ class Monitor:
                     self._repair_seconds = round(seconds) if is_repaired else None
 
     def summarize(self) -> dict[str, object]:
-        percentiles = statistics.quantiles(self._queue_seconds, n=100, method="inclusive")
         return self._log_counts | {
-            "queue_seconds_p90_p99_max": [*percentiles[89::9], max(self._queue_seconds)],
-            "dropped_packet_count": sum(queue["drops"] for queue in self._queues),
-            "received_mb": round(sum(queue["bytes"] for queue in self._queues) / 1e6),
+            "queue_seconds_p90_p99_max": {
+                key: [*statistics.quantiles(x, n=100, method="inclusive")[89::9], max(x)]
+                for key, x in self._queue_seconds.items()
+            },
+            "dropped_packet_count": sum(x["drops"] for y in self._queues.values() for x in y),
+            "received_mb": round(sum(queue["bytes"] for queue in self._queues["inbound"]) / 1e6),
             "max_central_box_count": self._max_central_box_count,
             "real_repair_seconds": self._repair_seconds,
         }
@@ -185,15 +195,15 @@ def measure_run(arguments: argparse.Namespace, directory: Path) -> dict[str, obj
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("workload", nargs="?", default="consortium")
-    parser.add_argument("--mbit", type=float, default=40.0, help="Of each node, each way.")
-    parser.add_argument("--queue-seconds", type=float, default=1.5)
+    parser.add_argument("--mbit", type=float, default=25.0, help="Of each node, each way.")
+    parser.add_argument("--queue-seconds", type=float, default=0.6)
     parser.add_argument("--congestion-control", default="cubic")
     parser.add_argument("--seconds", type=float, default=720.0, help="Of the workload.")
     parser.add_argument("--at-seconds", type=float, default=330.0, help="Of the leader's loss.")
-    parser.add_argument("--fleet-scale", type=float, default=0.02)
-    parser.add_argument("--size-scale", type=float, default=0.03)
+    parser.add_argument("--fleet-scale", type=float, default=0.03)
+    parser.add_argument("--size-scale", type=float, default=0.015)
     parser.add_argument("--time-scale", type=float, default=8.0)
-    parser.add_argument("--gateways", type=int, default=6, help="Sites, each with a gateway.")
+    parser.add_argument("--gateways", type=int, default=10, help="Sites, each with a gateway.")
     parser.add_argument("--workers", type=int, default=1, help="Of each node and gateway.")
     parser.add_argument("--directory", type=Path, help="Keeps the disks and the logs.")
     arguments = parser.parse_args()

@@ -19,7 +19,7 @@ from lomara.protocol.addresses import is_loopback, parse_address
 from lomara.runtime.concurrency import BackgroundTasks
 from lomara.transport.link_rate import LinkRate
 from lomara.transport.queue_probe import QueueProbe, QueueSample
-from lomara.transport.stream import Stream
+from lomara.transport.stream import SocketStream, Stream
 from lomara.transport.tcp_info import TcpInfo, read_tcp_info
 
 # Real seconds between two steps: while transfers are limited, while they are not, and without any.
@@ -119,9 +119,11 @@ class LinkBudget:
         if not self._probe.paths or (size < MIN_TRACKED_BYTES and not self._rate.is_limited):
             return _UNTRACKED
         if (transfer := self._transfers.get((stream, is_outgoing))) is None:
+            if not isinstance(stream, SocketStream):  # A channel has only short bodies.
+                return _UNTRACKED
             connected = stream.get_extra_info("socket")
             try:
-                if connected is None or connected.getpeername()[0] == connected.getsockname()[0]:
+                if connected.getpeername()[0] == connected.getsockname()[0]:
                     return _UNTRACKED
                 transfer = _Transfer(connected, is_outgoing, read_tcp_info(connected))
             except OSError:  # The transfer itself reports the lost connection.
