@@ -2,12 +2,16 @@
 
 import asyncio
 import itertools
+import math
 import socket
 import ssl
 from functools import partial
 
+import pytest
+from deterministic.environment import VirtualLoop
+
 from lomara.coordinator.replication import leader_probe, takeover
-from lomara.coordinator.replication.leader_probe import PortState, probe_port
+from lomara.coordinator.replication.leader_probe import LeaderProbe, PortState, probe_port
 from lomara.coordinator.replication.takeover import INTERVAL_HISTORY_SECONDS, TakeoverTimeout
 from lomara.protocol.timing import DEFAULT_TIMING, TimingConfig
 from lomara.testing.api_cluster import wait_until
@@ -103,3 +107,34 @@ async def test_follower_awaits_a_leader_for_as_long_as_it_renews_its_head(api_cl
         await wait_until(lambda: api_cluster.drivers[followers[0]].is_failover_in_progress)
 
     await wait_until(lambda: api_cluster.leader in followers)
+
+
+@pytest.mark.parametrize(
+    ("state", "slow_seconds", "expected_seconds"),
+    [
+        (PortState.CLOSED, 2.0, 0.0),
+        (PortState.SILENT, 0.0, 0.0),
+        (PortState.SILENT, 1.0, 1.5),
+        (PortState.UNREACHABLE, math.inf, 3.0),
+        (PortState.RESPONSIVE, 0.0, 3.0),
+        (PortState.RESPONSIVE, 4.0, 7.0),
+        (PortState.RESPONSIVE, math.inf, 10.0),
+    ],
+)
+def test_slow_reads_and_answered_probes_delay_a_takeover(state, slow_seconds, expected_seconds):
+    async def check_coordinator(name):
+        return state
+
+    async def measure_delay():
+        probe, get_time = LeaderProbe(check_coordinator), asyncio.get_running_loop().time
+        start_time = get_time()
+        while True:
+            if get_time() - start_time < slow_seconds:
+                probe.record_slow_read()
+            await probe.probe_leader("leader")
+            if get_time() >= probe.get_grace_end_time(start_time, DEFAULT_TIMING):
+                return get_time() - start_time
+            await asyncio.sleep(0.01)
+
+    with asyncio.Runner(loop_factory=VirtualLoop) as runner:
+        assert runner.run(measure_delay()) == pytest.approx(expected_seconds, abs=0.05)

@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from unittest import mock
 
 import aiohttp
 import pytest
@@ -188,3 +189,17 @@ async def test_gateway_links_although_each_connection_takes_long(api_cluster, mo
         await asyncio.wait(tasks)
 
     assert worker.is_new_session_by_link[0]
+
+
+async def test_gateway_keeps_its_boxes_for_as_long_as_a_majority_has_no_leader(worker):
+    link, now = worker.link, worker.clock.get_time()
+    worker.get_info().site = "north"
+    link._clock = clock = mock.Mock()
+    for seconds in range(int(10 * DEFAULT_TIMING.max_failover_seconds)):
+        clock.get_time.return_value = now + seconds
+        for address in link._settings.list_coordinators():
+            link._record_refusal(address, {NO_LEADER_HEADER: "1"})
+        assert link.has_quorum
+
+    clock.get_time.return_value += DEFAULT_TIMING.no_quorum_seconds + 1
+    assert not link.has_quorum
