@@ -53,3 +53,17 @@ def test_repeated_orders_go_to_one_worker_and_request_progress_reports():
     for _, order in deliveries:
         assert order.progress_seconds is not None
         assert order.progress_seconds <= COPY_TIMEOUT_SECONDS / 2
+
+
+def test_latest_model_is_copied_before_newer_blobs_that_no_version_needs():
+    leader = Leader()
+    blobs = leader.controller.state.blobs
+    del blobs[MODEL_ID].copies["b"]
+    for blob_id in ("0-older", "0-newer"):
+        blobs[blob_id] = StoredBlob(blob_id, "digest", 1000, {"a": 0.0}, 1)
+
+    orders = leader.collect_orders(link.CopyBlob, 5)
+
+    assert len(orders) == 3
+    blob_ids = [order.blob.id for order in orders]
+    assert blob_ids.index(MODEL_ID) < blob_ids.index("0-older")

@@ -12,10 +12,14 @@ from lomara.storage.peers import BlobPeers, create_blob
 HEDGE_SECONDS = 0.01
 
 
-@pytest.mark.parametrize(("copy_count", "expected_count"), [(1, 2), (2, 3), (3, 5)])
+@pytest.mark.parametrize(
+    ("copy_count", "is_congested", "expected_count"),
+    [(1, False, 2), (2, False, 3), (3, False, 5), (3, True, 3)],
+)
 async def test_slow_link_starts_one_spare_for_each_node_that_may_fail(
-    tmp_path, monkeypatch, copy_count, expected_count
+    tmp_path, monkeypatch, copy_count, is_congested, expected_count
 ):
+    monkeypatch.setattr("lomara.transport.link_budget.LinkBudget.is_congested", is_congested)
     monkeypatch.setattr("lomara.storage.peers.MIN_HEDGE_SECONDS", HEDGE_SECONDS)
     cluster = create_cluster(tmp_path / "cluster", plan_nodes(1))
     peers = BlobPeers(load_node_config(cluster.get_node_directory("node0")))

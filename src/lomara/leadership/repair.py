@@ -7,6 +7,7 @@ from itertools import chain
 from lomara.core.blobs import get_blob
 from lomara.core.commands import ReconcileCopies
 from lomara.core.context import Context
+from lomara.core.jobs.inputs import list_pending_rounds
 from lomara.core.state import ClusterState, StoredBlob, Worker
 from lomara.leadership.inventories import InventoryMonitor
 from lomara.protocol.copies import CopyRule
@@ -104,6 +105,15 @@ def _find_unspread(state: ClusterState, nodes: set[str]) -> list[StoredBlob]:
     ]
 
 
+def _find_input_ids(state: ClusterState) -> set[str | None]:
+    """Return the blobs from which the next versions are computed."""
+    blob_ids: set[str | None] = set()
+    for job in state.jobs.values():
+        blob_ids.update((job.model_id, job.trunk_id, job.optimizer_state_id))
+        blob_ids.update(item.blob_id for x in list_pending_rounds(job) for item in x.sums)
+    return blob_ids
+
+
 def _get_live_nodes(state: ClusterState) -> set[str]:
     return {info.node for info in state.list_node_workers()}
 
@@ -191,7 +201,9 @@ class Repairer:
             self._scanned_storage = storage
             # The last are copied first.
             blobs = _find_unspread(state, storage_nodes)
-            blobs += _find_under_replicated(state, storage_nodes)
+            if under_replicated := _find_under_replicated(state, storage_nodes):
+                input_ids = _find_input_ids(state)
+                blobs += sorted(under_replicated, key=lambda blob: blob.id in input_ids)
             idle_seconds = 0.0 if blobs else IDLE_SCAN_INTERVAL_SECONDS
             self._next_idle_scan_time = state.get_time_after(idle_seconds)
             self._drop_ended_copies(workers_by_node)
@@ -248,7 +260,7 @@ class Repairer:
             targets = exclude_failed_nodes(blob_id, [node for node in file_nodes if node in nodes])
             if targets and blob_id not in self._copies:
                 order_copy(blob_id, targets)
-        # Newest first: unpublished sums and latest models matter more than old versions.
+        # Unpublished sums and latest models come first, and within each kind the newest.
         first_attempts = (blob for blob in reversed(blobs) if blob.id not in self._failed_nodes)
         # Retries take turns behind them, or hopeless ones would keep all of a node's capacity.
         failed_blobs = {blob.id: blob for blob in blobs if blob.id in self._failed_nodes}

@@ -104,6 +104,10 @@ class LinkBudget:
         self._limited_sockets: weakref.WeakSet[socket.socket] = weakref.WeakSet()
 
     @property
+    def is_limited(self) -> bool:
+        return self._rate.is_limited
+
+    @property
     def is_congested(self) -> bool:
         return time.monotonic() < self._rate.congestion_time + CONGESTED_SECONDS
 

@@ -11,6 +11,7 @@ from lomara.protocol.link import MIN_PEER_TIMEOUT_SECONDS
 from lomara.protocol.values import Blob
 from lomara.runtime.concurrency import run_together
 from lomara.transport.connection import Connection, Pacer
+from lomara.transport.link_budget import LINK_BUDGET, TransferPriority, get_priority
 from lomara.transport.messages import (
     MAX_SMALL_BLOB_BYTES,
     AddSums,
@@ -62,8 +63,10 @@ class NodeTransferClient:
         self, address: str, blob: Blob, data: memoryview, stripe_count: int = 1
     ) -> None:
         """Return once the worker's node has checked the digest and fsynced its copy."""
-        if stripe_count > 1:
-            await self._put_stripes(address, blob, data, stripe_count)
+        # The receiver gives stripes the priority of a publication, which is worth a round trip.
+        is_contended = LINK_BUDGET.is_limited and get_priority() is TransferPriority.PUBLICATION
+        if stripe_count > 1 or (is_contended and blob.size > MAX_SMALL_BLOB_BYTES):
+            await self._put_stripes(address, blob, data, max(1, stripe_count))
         elif blob.size <= MAX_SMALL_BLOB_BYTES and self.pace_body is None:
             await self._put_small_blob(address, blob, data)
         else:
