@@ -88,6 +88,7 @@ A file describes the commit that it names, and [the docs](../docs/architecture.m
 ## Failures
 
 - [Failure timeouts from one heartbeat](timing-config.md)
+- [The quorum on narrow links](narrow-links.md)
 - [Backups in an S3 store, and storage quotas](off-site-backups.md)
 - [Device time that faults cost](faults.md)
 - [12,000 boxes under random faults](consortium-faults.md)

@@ -11,7 +11,6 @@ and "Proof" that the journal shows two cases that no rule can tell apart, or a b
 | K3 | Slow boxes cost the share | `scheduling/test_known_misses.py::test_workload_keeps_the_share` | Yes |
 | K4 | Boxes without suspension cost the share | `scheduling/test_known_misses.py::test_workload_keeps_the_share`, `scheduling/test_generated_share.py::test_long_leases_arriving_without_room_keep_the_share` | Yes |
 | K15 | Short leases at `max_leases` miss the share | `scheduling/test_known_misses.py::test_workload_keeps_the_share` | Proof |
-| K18 | Transfers cost the quorum | `faults/test_queued_links.py::test_equal_queues_on_all_links_start_no_election` | Yes |
 | K38 | Memory grows for an hour; no leak is established | None | No |
 | K45 | Cells divide a few contended boxes, and small tasks miss the share | `scheduling/test_small_cells.py::test_tasks_that_compete_for_forty_boxes_keep_their_shares` | Yes |
 | 4.4 | One aggregation exceeds the memory budget | `aggregator/test_rounds.py::test_one_aggregation_fits_the_memory_budget` | Yes |
@@ -22,7 +21,7 @@ and "Proof" that the journal shows two cases that no rule can tell apart, or a b
 | 13.4 | A family with samples in different cells cannot train merged | `cells/test_known_stalls.py::test_merged_update_counts_if_its_empty_member_has_samples_elsewhere` | No |
 | 13.5 | A moved site's boxes never train again after `task recover` | `cells/test_known_stalls.py::test_box_whose_update_a_recovery_discarded_may_train_again` | No |
 | 13.16 | The scheduler suspends a lease on a box without suspension | `scheduling/test_known_defects.py::test_no_lease_is_suspended_on_a_box_without_suspension` | No |
-| 9.11, 9.12 | The quorum is lost at full size | None; K18 shows one of the causes | No |
+| 9.11, 9.12 | The quorum is lost at full size | None; `benchmarks/narrow_links.py` shows a scaled case | Yes |
 | 12.14 | `trainer-log` prints a concurrent lease of another tenant | `agent/test_concurrent_lease_logs.py::test_log_of_a_failed_lease_omits_a_concurrent_lease` | No |
 | 12.16 | Spools exceed their budget after `cell add` | `cells/test_spool_budget.py::test_spools_fit_the_budget_after_a_cell_is_added` | No |
 | 12.18 | A cancelled task's partial uploads stay until their deadlines | `aggregator/test_cancelled_uploads.py::test_cancellation_drops_a_partial_upload` | No |

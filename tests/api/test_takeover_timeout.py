@@ -78,7 +78,7 @@ async def test_follower_awaits_a_listening_leader_and_replaces_one_that_is_gone(
     async def report_exit_after_three_probes(*arguments):
         # Both followers probe concurrently, so the answers are counted after the await.
         state = await probe_port(*arguments)
-        is_port_open = state in (PortState.SILENT, PortState.RESPONSIVE)
+        is_port_open = state.is_listening
         assert len(answers) >= 3 or not any(driver.is_leader for driver in followers)
         answers.append(len(answers) < 3 and is_port_open)
         return state if answers[-1] else PortState.CLOSED

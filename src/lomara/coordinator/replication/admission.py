@@ -107,9 +107,11 @@ class AdmissionQueue:
         else:
             del queue.waiters[flow.name]
 
-    def resume_all(self) -> None:
-        """Call when the term has ended."""
-        for queue in self._queues.values():
+    def resume_all(self, *, includes_reports: bool = True) -> None:
+        """Call when the term refuses the work."""
+        for priority, queue in self._queues.items():
+            if priority is Priority.REPORTS and not includes_reports:
+                continue
             for future in itertools.chain.from_iterable(queue.waiters.values()):
                 if not future.done():
                     future.set_result(None)

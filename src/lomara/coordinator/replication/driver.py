@@ -86,7 +86,7 @@ class Driver:
         self._failover_end_time = -math.inf
         self._resignation_epoch = -math.inf
         self._logged_resignation_epoch: int | None = None  # Of any coordinator.
-        self._link_request_times: dict[str, float] = {}  # Of the refused ones, by node.
+        self._link_request_times: dict[str, float] = {}  # By node.
         self._gateway_request_times: dict[str, float] = {}  # Of all, by site.
         self.controller = self._create_controller()
         self._leader: str | None = None

@@ -30,6 +30,10 @@ class PortState(enum.Enum):
     SILENT = enum.auto()  # The process is busy or paused.
     RESPONSIVE = enum.auto()
 
+    @property
+    def is_listening(self) -> bool:
+        return self in (PortState.SILENT, PortState.RESPONSIVE)
+
 
 CoordinatorCheck = Callable[[str], Awaitable[PortState]]  # It takes the coordinator's name.
 
@@ -73,7 +77,7 @@ class LeaderProbe:
 
     @property
     def is_leader_gone(self) -> bool:
-        return self._state in (PortState.CLOSED, PortState.UNREACHABLE)
+        return not self._state.is_listening
 
     def record_progress(self) -> None:
         """Call when the log advances or gets another leader."""

@@ -69,7 +69,7 @@ class StandbySelector:
             for name, (report, count) in self._reports.items()
             if name not in reports
             and count < MAX_MISSED_POLL_COUNT
-            and await self._check_coordinator(name)
+            and (await self._check_coordinator(name)).is_listening
         }
         self._reports = kept_reports | {
             name: (report, 0)

@@ -109,6 +109,7 @@ class Term:
         if self._has_quorum:
             logger.warning("waiting for a quorum")
         self._has_quorum = False
+        self._admission.resume_all(includes_reports=False)
         _resolve_waiters(self._commit_waiters, False)
 
     async def wait_for_capacity(
@@ -120,7 +121,8 @@ class Term:
         Raise `overloaded` if the flow's queue is too long, unless the work is_started.
         """
         is_read = flow.priority is Priority.READS
-        if self.is_active and (
+        is_awaited = self.is_active if flow.priority is Priority.REPORTS else self.is_serving
+        if is_awaited and (
             self._admission.has_waiters(includes_reads=is_read)
             or self._is_batch_full()
             or (is_read and not self._admits_reads())
