@@ -220,3 +220,20 @@ def test_deferred_reports_leave_a_narrow_link_idle(
         pause_seconds = pacer.record_append(now, now + append_seconds, deferred_bytes, BATCH_BYTES)
         now += append_seconds + pause_seconds
     assert 100 * append_seconds / now == pytest.approx(expected_fraction, abs=0.01)
+
+
+async def test_loss_of_the_quorum_releases_queued_requests_but_no_frames(monkeypatch):
+    term = SaturatedLeader(monkeypatch).term
+    await term.wait_for_capacity(Flow(Priority.REPORTS, "link"), term_module.BATCH_BYTES)
+    frame, read = (
+        asyncio.create_task(term.wait_for_capacity(Flow(priority, "flow")))
+        for priority in (Priority.REPORTS, Priority.READS)
+    )
+    await asyncio.sleep(0)
+
+    term.record_quorum_loss()
+
+    await read
+    with pytest.raises(LomaraError, match="no quorum"):
+        await term.wait_for_commit()
+    assert frame.cancel()
