@@ -153,6 +153,20 @@ async def test_preaggregation_leaves_no_sum_to_load_at_the_seal(cluster, reducer
     assert not any(map(cluster.get_sum_loads, NODES))
 
 
+async def test_reducer_fetches_small_sums_until_they_are_as_large_as_a_subtotal(cluster):
+    def add_small_sums(holders):
+        inputs = cluster.add_sums(holders)
+        for item in inputs.sums[1:]:  # The first is dense, as after a compaction.
+            item.blob.size = inputs.model.size // 3
+        return inputs
+
+    await cluster.check_total(add_small_sums(["ma", "ab", "bc", "cd"]))
+    assert cluster.requests == []
+
+    await cluster.check_total(add_small_sums(["ab", "bc"]))
+    assert [cluster.get_sum_loads(node) for node in "mab"] == [set("0123"), {"4"}, {"5"}]
+
+
 async def test_other_holders_replace_a_dead_worker(cluster):
     inputs = cluster.add_sums(["ab", "ac", "ad", "bc", "cd"])
     await cluster.reducer.preaggregate_sums(inputs)

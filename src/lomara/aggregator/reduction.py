@@ -15,11 +15,12 @@ from functools import partial
 from msgspec.structs import replace
 
 from lomara.aggregation import get_sum_layout
+from lomara.aggregation.packed_sums import MAX_PACKED_FRACTION
 from lomara.aggregator.context import WorkerContext
 from lomara.aggregator.ranges import RangeCollector, SubtotalKeys
 from lomara.aggregator.subtotals import IDLE_SUBTOTAL_SECONDS, SubtotalStore, compute_subtotal_key
 from lomara.protocol.errors import LomaraError
-from lomara.protocol.link import RoundInputs, WorkerInfo
+from lomara.protocol.link import RoundInputs, SumInput, WorkerInfo
 from lomara.protocol.placement import assign_sums
 from lomara.protocol.tensors import parse_layout
 from lomara.storage.health import SlownessDetector
@@ -31,6 +32,27 @@ logger = logging.getLogger(__name__)
 # Real seconds after which a job's subtotal keys are forgotten, so that a job that is deleted or
 # moved leaves nothing here. The next pre-aggregation reaches every subtotal before it is idle.
 KEY_LIFETIME_SECONDS = IDLE_SUBTOTAL_SECONDS / 2
+
+
+def _choose_adders(
+    inputs: RoundInputs, reducer: str, workers: Collection[WorkerInfo]
+) -> dict[str, list[SumInput]]:
+    """As assign_sums, but the reducer takes the first packed sums, up to the model's size.
+
+    They are fewer bytes than one subtotal, and arrive before the seal. The choice depends on no
+    worker and no later sum, so it replaces no subtotal.
+    """
+    remaining_bytes, first_sums = inputs.model.size, {}
+    for item in inputs.sums:
+        if item.blob.size <= MAX_PACKED_FRACTION * inputs.model.size:
+            if (remaining_bytes := remaining_bytes - item.blob.size) < 0:
+                break
+            first_sums[item.blob.id] = item
+    other_sums = [item for item in inputs.sums if item.blob.id not in first_sums]
+    assigned = assign_sums(replace(inputs, sums=other_sums), reducer, workers)
+    if first_sums:
+        assigned.setdefault(reducer, []).extend(first_sums.values())
+    return assigned
 
 
 class RoundReducer:
@@ -125,7 +147,7 @@ class RoundReducer:
         await asyncio.gather(
             *(
                 add_sums(name, AddSums(replace(inputs, sums=sums), is_preaggregation))
-                for name, sums in assign_sums(inputs, self._name, workers).items()
+                for name, sums in _choose_adders(inputs, self._name, workers).items()
             )
         )
         return dict(sorted(keys.items())), errors
