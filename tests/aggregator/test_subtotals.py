@@ -223,6 +223,14 @@ def is_source_read(request):
     return isinstance(request, GetRange) and len(request.keys) == 1
 
 
+async def test_reducer_reads_small_subtotals_itself(cluster, monkeypatch):
+    monkeypatch.setattr(ranges, "MAX_LOCAL_BYTES", 10**8)
+
+    await cluster.check_total(cluster.add_sums(["ab", "bc", "cd", "da"]))
+
+    assert all(is_source_read(x) for _, x in cluster.requests if isinstance(x, GetRange))
+
+
 async def test_a_reducer_reads_few_sources_at_a_time(cluster, monkeypatch):
     monkeypatch.setattr(subtotals, "MAX_CONCURRENT_SOURCE_COUNT", 2)
     store = SubtotalStore(cluster.contexts["m"], "m")

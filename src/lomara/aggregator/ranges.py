@@ -20,6 +20,8 @@ logger = logging.getLogger(__name__)
 # connections, which is several times faster than one connection that competes with the boxes'.
 BYTES_PER_RANGE = 32 * 10**6
 MAX_RANGE_COUNT = 64
+# Up to this many bytes of all subtotals, the reducer reads them in less time than a further hop.
+MAX_LOCAL_BYTES = 4 * 10**6
 # A reducer sends one range while it adds another, and a few reducers take more each.
 MIN_CONSUMERS_PER_REDUCER = 2
 MIN_CONSUMER_COUNT = 16
@@ -50,7 +52,7 @@ class RangeCollector:
         *,
         is_local: bool = False,
     ) -> None:
-        self._is_local = is_local
+        self._is_local = is_local or len(keys) * layout.size <= MAX_LOCAL_BYTES
         self._subtotals = subtotals
         self._inputs = inputs
         self._layout = layout
