@@ -1,10 +1,12 @@
 """Subtotals and their reduction, over real connections and with an in-memory blob store."""
 
 import asyncio
+import copy
 import socket
 from collections import Counter
 from functools import partial
 from types import SimpleNamespace
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -165,6 +167,36 @@ async def test_reducer_fetches_small_sums_until_they_are_as_large_as_a_subtotal(
 
     await cluster.check_total(add_small_sums(["ab", "bc"]))
     assert [cluster.get_sum_loads(node) for node in "mab"] == [set("0123"), {"4"}, {"5"}]
+
+
+async def test_subtotal_grows_in_place_until_a_total_needs_it(cluster, monkeypatch):
+    buffers = cluster.contexts["m"].buffers
+    monkeypatch.setattr(buffers, "allocate", mock.Mock(wraps=buffers.allocate))
+    for _ in range(3):
+        await cluster.reducer.preaggregate_sums(cluster.add_sums(["ma"]))
+    total = await cluster.reducer.compute_total(cluster.add_sums(["ma"]))
+    assert buffers.allocate.call_count == 1
+    expected = copy.deepcopy(cluster.expected)
+
+    await cluster.reducer.preaggregate_sums(cluster.add_sums(["ma"]))
+    await cluster.check_total(cluster.add_sums(["ma"]))
+
+    np.testing.assert_equal(view_tensors(total), expected)
+    assert buffers.allocate.call_count == 2
+
+
+@pytest.mark.parametrize(("missing_id", "expected_count"), [("1", 1), ("3", 2)])
+async def test_failed_addition_counts_no_sum_twice(cluster, missing_id, expected_count):
+    await cluster.reducer.preaggregate_sums(cluster.add_sums(["ma"]))
+    inputs = cluster.add_sums(["ma"] * 3)  # Two batches.
+    missing_sum = cluster.blobs.pop(missing_id)
+    await cluster.reducer.preaggregate_sums(inputs)
+    cluster.blobs[missing_id] = missing_sum
+
+    await cluster.check_total(inputs)
+
+    # An addition from zero loads its first sum twice, the first time for the layout.
+    assert cluster.load_counts["m", "0"] == 2 * expected_count
 
 
 async def test_other_holders_replace_a_dead_worker(cluster):

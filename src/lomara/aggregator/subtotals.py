@@ -47,7 +47,7 @@ class RangeError(LomaraError):
 
 
 class Subtotal(NamedTuple):
-    """Immutable, so that it can be sent or stored while its successor is computed."""
+    """Once a total needs it, it is immutable, so it can be sent or stored beside its successor."""
 
     key: str
     scales: dict[str, float]  # Of its sums, by blob ID.
@@ -61,6 +61,7 @@ class _Round:
     subtotal: Subtotal | None = None
     additions: SingleFlight[Subtotal] = field(default_factory=SingleFlight)
     requested_scales: dict[str, float] = field(default_factory=dict)  # Of the last addition.
+    immutable_keys: set[str] = field(default_factory=set)  # Any other subtotal grows in place.
     last_use_time: float = 0.0
     is_preaggregation: bool = True  # Otherwise a reducer is about to collect the subtotal.
 
@@ -92,20 +93,30 @@ class SubtotalStore:
         await connection.send_body(data)
 
     async def add_sums(self, inputs: RoundInputs, *, is_preaggregation: bool) -> Subtotal:
-        """Make the round's subtotal that of exactly inputs.sums. This outlives a cancellation."""
+        """Make the round's subtotal that of exactly inputs.sums. This outlives a cancellation.
+
+        With is_preaggregation, a later call may change the result's data.
+        """
         state = self._rounds.setdefault(inputs.round_id, _Round())
         if is_preaggregation and not (
-            state.subtotal or self._context.buffers.has_space(inputs.model.size)
+            state.subtotal
+            or state.lock.locked()
+            or self._context.buffers.has_space(inputs.model.size)
         ):
             raise LomaraError("overloaded", f"no memory for a subtotal of job {inputs.job}")
         scales = {item.blob.id: item.scale for item in inputs.sums}
         if not state.requested_scales.items() <= scales.items():
             # An earlier addition cannot shorten this one, and may be searching for a deleted sum.
             previous, state.subtotal = state.subtotal, None
-            state = self._rounds[inputs.round_id] = _Round(subtotal=previous)
+            if previous:  # That addition may still read it.
+                state.immutable_keys.add(previous.key)
+            state = _Round(subtotal=previous, immutable_keys=state.immutable_keys)
+            self._rounds[inputs.round_id] = state
         state.requested_scales = scales
         state.last_use_time, state.is_preaggregation = time.monotonic(), is_preaggregation
         key = compute_subtotal_key(inputs.sums)
+        if not is_preaggregation:
+            state.immutable_keys.add(key)
         return await state.additions.run(
             key, lambda: self._replace_subtotal(state, inputs, key, scales)
         )
@@ -182,10 +193,11 @@ class SubtotalStore:
     def _get_subtotal(self, request: GetRange) -> Subtotal:
         state = self._rounds.get(request.round_id)
         subtotal = state.subtotal if state else None
-        if subtotal is None or subtotal.key != request.keys.get(self.worker_name):
+        if state is None or subtotal is None or subtotal.key != request.keys.get(self.worker_name):
             raise LomaraError(
                 "not_found", f"{self.worker_name} lacks this subtotal of round {request.round_id}"
             )
+        state.immutable_keys.add(subtotal.key)
         return subtotal
 
     async def _replace_subtotal(
@@ -205,18 +217,23 @@ class SubtotalStore:
                 item for item in inputs.sums if not (previous and item.blob.id in previous.scales)
             ]
             layout = previous.layout if previous else await self._load_layout(inputs)
-            data = context.buffers.allocate(layout.size)
-            terms = [Term(previous.data, 1.0)] if previous else []
             for start in range(0, len(remaining), batch_size):
                 batch = remaining[start : start + batch_size]
-                terms += await asyncio.gather(*(self._load_sum(item, inputs.job) for item in batch))
+                terms = await asyncio.gather(*(self._load_sum(item, inputs.job) for item in batch))
+                is_added = start > 0
+                # Deciding after the first load keeps `previous` through a failure of that load.
+                if not is_added and previous and previous.key not in state.immutable_keys:
+                    data, is_added, state.subtotal = previous.data, True, None
+                elif not is_added:
+                    data = context.buffers.allocate(layout.size)
+                    terms[:0] = [Term(previous.data, 1.0)] if previous else []
                 add_terms = partial(
                     accumulate_terms,
                     data,
                     layout,
                     terms,
                     members=inputs.members,
-                    add=start > 0,
+                    add=is_added,
                     thread_count=THREADS_PER_OPERATION,
                 )
                 has_streams = any(is_packed(term.data) for term in terms)
