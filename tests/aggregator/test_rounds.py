@@ -128,6 +128,7 @@ async def test_one_aggregation_fits_the_memory_budget():
         **dict.fromkeys(["optimizer_state", "head_rules", "statistics", "patch_bits", "frozen"]),
         has_unknown_variances=False,
         packs_residuals=False,
+        packed_entries=(),
         manifest=b"",
         member_table=None,
         **dict.fromkeys(["optimizer_members", "variance_tensors", "other_manifests"], ()),
