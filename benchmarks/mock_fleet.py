@@ -73,10 +73,11 @@ class MockWorker(worker.VirtualWorker):
 
     def flood_joins(self, site):
         """Keep as many boxes waiting as a worker admits. Each leaves at its welcome."""
+        prefix = self.info.name.replace("/", "-")
         for index in range(MAX_JOINING_COUNT):
             if (connection := FIRST_FLOOD_CONNECTION + index) not in self.flood_connections:
                 self.flood_connections.add(connection)
-                hello = Hello(1, f"{self.info.name}-{index}", site, FLOOD_CAPACITY, [], [])
+                hello = Hello(1, f"{prefix}-{index}", site, FLOOD_CAPACITY, [], [])
                 self.link.send_report(link.BoxJoined(connection, hello))
 
     def handle_verdict(self, verdict):
