@@ -37,9 +37,7 @@ class StandbyCluster(Cluster):
             return await load()
 
         driver._log.load = count_load
-        polls = standby.poll_followers(
-            driver.standby, lambda: driver.has_current_replica, collect_reports
-        )
+        polls = standby.poll_followers(driver.standby, driver.is_known_small, collect_reports)
         self.start_task(polls, machine.name)
 
     async def _collect(self, source):
@@ -219,6 +217,43 @@ def test_follower_waits_for_another_cells_load_only_while_its_log_has_a_leader()
 
         cluster.kill_nodes(cluster.store.leader)
         await cluster.wait_for_takeover(timeout=3)
+
+    run_scenario(scenario)
+
+
+def test_follower_replaces_a_new_leader_that_answers_no_poll():
+    async def scenario(cluster):
+        (name,) = cluster.list_replaying_followers()
+        report = cluster.drivers[name].create_follower_report()
+        cluster.drivers[name].create_follower_report = lambda: report  # Its last answer.
+        cluster.kill_nodes(cluster.store.leader)
+        await cluster.wait_for_takeover(timeout=1.5)
+        await asyncio.sleep(2)
+        assert len(cluster.list_replaying_followers()) == 1
+
+    run_scenario(scenario)
+
+
+@pytest.mark.parametrize(("load_seconds", "timeout"), [(8, 5), (100, 30)])
+def test_resignation_waits_for_a_successor_to_load(load_seconds, timeout):
+    async def load_slowly(load):
+        await asyncio.sleep(load_seconds)
+        return await load()
+
+    async def scenario(cluster):
+        (name,) = cluster.list_replaying_followers()
+        for driver in cluster.drivers.values():
+            driver._log.load = partial(load_slowly, driver._log.load)
+        cluster.kill_nodes(name)
+        await asyncio.sleep(3)
+        leader = cluster.drivers[cluster.store.leader]
+        leader.resign("it is isolated")
+        await asyncio.sleep(5)
+        assert leader.is_leader
+
+        async with asyncio.timeout(timeout):
+            while leader.is_leader:
+                await asyncio.sleep(0.1)
 
     run_scenario(scenario)
 

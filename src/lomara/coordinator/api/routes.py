@@ -219,9 +219,7 @@ class _ApiServer:
         else:
             collect_reports = local.collect_follower_reports
             await driver.standby.record_reports(await collect_reports())  # Before the first load.
-            tasks.start(
-                poll_followers(driver.standby, lambda: driver.has_current_replica, collect_reports)
-            )
+            tasks.start(poll_followers(driver.standby, driver.is_known_small, collect_reports))
         yield
         await tasks.close()
         self._transfers.close()

@@ -46,6 +46,7 @@ RESIGNED_FAILOVER_DELAY_SECONDS = 2 * PROGRESS_POLL_INTERVAL_SECONDS
 DRAINING_TAKEOVER_DELAY_SECONDS = 3 * PROGRESS_POLL_INTERVAL_SECONDS
 # A worker without a leader asks every coordinator more often than this.
 LINK_REQUEST_SECONDS = 2.0
+MAX_RESIGNATION_DELAY_SECONDS = 20.0  # While no follower has a replica.
 CORRUPTION_RETRY_SECONDS = 0.5
 
 Result = TypeVar("Result")
@@ -85,6 +86,7 @@ class Driver:
         self._term: Term | None = None
         self._failover_end_time = -math.inf
         self._resignation_epoch = -math.inf
+        self._resignation_timer: asyncio.TimerHandle | None = None
         self._logged_resignation_epoch: int | None = None  # Of any coordinator.
         self._link_request_times: dict[str, float] = {}  # By node.
         self._gateway_request_times: dict[str, float] = {}  # Of all, by site.
@@ -151,10 +153,27 @@ class Driver:
         return _list_recent_keys(self._gateway_request_times)
 
     def resign(self, reason: str) -> None:
-        if self._term is not None:
+        """A large cell's leader first waits for a follower to load its state."""
+        if self._term is not None and self._resignation_timer is None:
+            deadline = asyncio.get_running_loop().time() + MAX_RESIGNATION_DELAY_SECONDS
+            self._resign_by(deadline, reason)
+
+    def _resign_by(self, deadline: float, reason: str) -> None:
+        loop = asyncio.get_running_loop()
+        if self.standby.is_successor_loading and loop.time() < deadline:
+            self._resignation_timer = loop.call_later(
+                HEAD_POLL_INTERVAL_SECONDS, self._resign_by, deadline, reason
+            )
+        elif self._term is not None:
             self._resignation_epoch = self.controller.state.epoch
             self.standby.has_resigned = True
             self._term.resign(reason)
+
+    def is_known_small(self) -> bool:
+        """Whether a current replica shows that every follower of this cell replays."""
+        if self.is_leader:
+            self._record_replica()
+        return self.has_current_replica and not self.standby.is_enabled
 
     async def execute(self, *commands: Command) -> None:
         """Commit the commands in one batch, up to the first one that is refused."""
@@ -198,6 +217,7 @@ class Driver:
             finally:
                 self.is_current_follower, self.is_lagging = False, True
                 self._load_lock.close()
+            self._record_head(epoch, self._config.name)
             logger.info("leading", extra={"epoch": epoch, "index": self._index})
             self._term = Term(
                 self._config, self._log, self.controller, self._snapshots, clock_origin
@@ -208,8 +228,9 @@ class Driver:
                 await self._term.run(epoch, self._index)
             except LeadershipLost as error:
                 logger.warning("leadership lost: %s", error)
-            self._leader = self._term = None
-            self._record_replica()
+            if self._resignation_timer:
+                self._resignation_timer.cancel()
+            self._leader = self._term = self._resignation_timer = None
 
     def _must_replay(self) -> bool:
         return self.standby.must_replay(self.is_current_follower, asyncio.get_running_loop().time())
@@ -232,7 +253,7 @@ class Driver:
                 self._leader, progress_time, self._failover_end_time = None, get_time(), -math.inf
             else:
                 self._leader = head.leader if head.leader not in ("", self._config.name) else None
-                self.standby.has_resigned = self._get_resignation_delay_seconds(head.epoch) > 0
+                self._record_head(head.epoch, head.leader)
                 if position != (head.epoch, head.index):
                     position, progress_time = (head.epoch, head.index), get_time()
                 elif read_time > progress_time + timing.max_failover_seconds:
@@ -253,6 +274,10 @@ class Driver:
         except (LomaraError, OSError):
             return False
         return True
+
+    def _record_head(self, epoch: int, leader: str) -> None:
+        self.standby.leader = leader
+        self.standby.has_resigned = self._get_resignation_delay_seconds(epoch) > 0
 
     def _record_replica(self) -> None:
         state = self.controller.state
@@ -323,7 +348,7 @@ class Driver:
                 self._gap_index, self._has_read_corrupt_log = None, False
                 self.is_current_follower = 0 < tail.epoch == self.controller.state.epoch
                 self._record_replica()
-                self.standby.has_resigned = self._get_resignation_delay_seconds(tail.epoch) > 0
+                self._record_head(tail.epoch, tail.leader)
                 timeout = self._takeover.get_seconds(time.monotonic())
                 if read_time > progress_time + timing.stalled_log_seconds:
                     self._failover_end_time = read_time + FAILOVER_TIMEOUT_COUNT * timeout

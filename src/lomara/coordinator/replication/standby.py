@@ -46,6 +46,7 @@ class StandbySelector:
         self._gateway_times: dict[str, tuple[float, float]] = {}  # First and last, by site.
         self._forced_end_time = -math.inf
         self._is_draining = False
+        self.leader = ""  # In the log's head. A busy new one may still have a follower's report.
         self.has_resigned = False
         self.is_enabled = False  # The cell is large. The root's followers all serve the API.
 
@@ -82,11 +83,19 @@ class StandbySelector:
         """Whether another follower has found the cell large."""
         return bool(self._reports)
 
+    @property
+    def is_successor_loading(self) -> bool:
+        reports = self._list_reports()
+        return bool(reports) and not any(report.is_current for report in reports)
+
+    def _list_reports(self) -> list[FollowerReport]:
+        return [report for name, (report, _) in self._reports.items() if name != self.leader]
+
     def has_predecessor(self, is_current: bool) -> bool:
         """Whether another follower is the standby. A current one waits until that one is too."""
         return any(
             report.rank < self._get_rank() and (report.is_current or not is_current)
-            for report, _ in self._reports.values()
+            for report in self._list_reports()
         )
 
     def must_replay(self, is_current: bool, now: float) -> bool:
@@ -107,12 +116,12 @@ class StandbySelector:
 
 async def poll_followers(
     selector: StandbySelector,
-    has_current_replica: Callable[[], bool],
+    is_known_small: Callable[[], bool],
     collect_reports: Callable[[], Awaitable[FollowerReports]],
 ) -> None:
     while True:
         await asyncio.sleep(POLL_INTERVAL_SECONDS)
-        if has_current_replica() and not selector.is_enabled:
+        if is_known_small():
             await selector.record_reports({})
         elif reports := await collect_reports():  # Without a quorum, the last ones stay valid.
             await selector.record_reports(reports)
