@@ -1,4 +1,4 @@
-"""Show where the time of a workload goes. journal/where-the-time-goes.md has the result.
+"""Show where the time of a workload goes. journal/where-the-time-goes*.md have the results.
 
 Run the workload as in docs/workloads.md, "On several machines". Give each machine its own output
 directory RUN/MACHINE, and on each, with `python benchmarks/time_table COMMAND`:
@@ -7,10 +7,12 @@ directory RUN/MACHINE, and on each, with `python benchmarks/time_table COMMAND`:
    others, which run `serve`.
 2. Start `sample RUN/MACHINE`. For a coordinator's machine add `--host` for the other ones.
 3. Start Lomara's programs with PYTHONPATH=benchmarks/time_table/tracing and
-   TRACE_DIRECTORY=RUN/MACHINE, and write their histories to RUN/MACHINE/*.jsonl.
+   TRACE_DIRECTORY=RUN/MACHINE. For a large fleet, set TRACE_SAMPLE_INTERVAL=N to trace one in N of
+   the boxes and of the servers' requests and orders.
+4. After the run, with the same variable, run `extract RUN/MACHINE HISTORY...`.
 
-Then collect the directories, and run `table RUN --start-time START --period FROM TO`. The run's
-time scale must be 1, and it must have one cell.
+Then collect the directories, and run `table RUN --start-time START --period FROM TO`. All times
+are real seconds.
 """
 
 import argparse
@@ -18,6 +20,7 @@ import json
 from pathlib import Path
 
 from hardware import measure_hardware, serve_link_tests
+from histories import extract_events
 from sampling import record_samples
 from tables import print_tables
 
@@ -27,17 +30,19 @@ def main() -> None:
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
     commands = parser.add_subparsers(dest="command", required=True)
-    serve, hardware, sample, table = map(
-        commands.add_parser, ("serve", "hardware", "sample", "table")
+    serve, hardware, sample, extract, table = map(
+        commands.add_parser, ("serve", "hardware", "sample", "extract", "table")
     )
     for command in (serve, hardware, sample):
         command.add_argument("--port", type=int, default=7390)
-    for command in (hardware, sample, table):
+    for command in (hardware, sample, extract, table):
         command.add_argument("directory", type=Path)
     for command in (hardware, sample):
         command.add_argument("--host", action="append", default=[])
         command.add_argument("--disk-directory", type=Path, default=Path())
     sample.add_argument("--interface", required=True, help="the one that reaches other machines")
+    extract.add_argument("history_paths", type=Path, nargs="+", metavar="HISTORY")
+    extract.add_argument("--time-scale", type=float, default=1.0, help="as for `lomara fleet`")
     table.add_argument("--start-time", type=float, required=True, help="as for `lomara fleet`")
     table.add_argument("--site-round-trip-ms", type=float, default=0.0, help="to the centre")
     table.add_argument(
@@ -64,6 +69,9 @@ def main() -> None:
                 arguments.host,
                 arguments.port,
             )
+        case "extract":
+            output_path = arguments.directory / "machine.events"
+            extract_events(arguments.history_paths, output_path, arguments.time_scale)
         case "table":
             print_tables(
                 arguments.directory,

@@ -135,10 +135,12 @@ def iterate_update_phases(records: Records, limits: Limits) -> Iterator[Phase]:
 def list_rounds(records: Records, limits: Limits) -> list[tuple[Span, list[Phase]]]:
     """Return each published round's last aggregation, and its phases with their total last."""
     due_times, publish_times, attempts = {}, {}, defaultdict(list)
-    uncertain_ids, resumption_times = [], {}
+    uncertain_ids, resumption_times, seal_times = [], {}, {}
     for span in sorted(records.spans["commit"], key=lambda item: item.start):
         for round_id, _, late_seconds in span.ordered:
             due_times.setdefault(round_id, span.start - late_seconds)
+        for round_id in span.sealed:
+            seal_times.setdefault(round_id, span.start)
         # A failed batch may have committed. If not, a later batch publishes its rounds again.
         uncertain_ids += span.published
         if not span.error:
@@ -155,12 +157,27 @@ def list_rounds(records: Records, limits: Limits) -> list[tuple[Span, list[Phase
         spans = attempts[round_id]
         if successes := [x for x in spans if not x.error and x.end < publish_time]:
             span = successes[-1]
-            seconds, repeat_seconds = span.start - due_time, span.start - spans[0].start
-            seal = ("seal", seconds, {"leader": seconds - repeat_seconds, "retry": repeat_seconds})
+            parts = _list_seal_parts(due_time, seal_times.get(round_id), spans[0].start, span.start)
             seconds = publish_time - span.end
-            parts = [seal, *span.phases, ("commit", seconds, {"leader": seconds})]
+            parts += [*span.phases, ("commit", seconds, {"leader": seconds})]
             rounds.append((span, _create_round_phases(span, parts, publish_time, limits)))
     return sorted(rounds, key=lambda item: item[0].start)
+
+
+def _list_seal_parts(
+    due_time: float, seal_time: float | None, first_start_time: float, last_start_time: float
+) -> list[tuple[str, float, Activities]]:
+    """seal_time is None with one cell. The start times are those of the round's aggregations."""
+    retry = {"retry": last_start_time - first_start_time}
+    if seal_time is None:
+        activities = {"leader": first_start_time - due_time} | retry
+        return [("seal", last_start_time - due_time, activities)]
+    seal_seconds = max(0.0, seal_time - due_time)
+    activities = {"cells": first_start_time - seal_time} | retry
+    return [
+        ("seal", seal_seconds, {"leader": seal_seconds}),
+        ("cells' parts", last_start_time - seal_time, activities),
+    ]
 
 
 def _create_round_phases(
@@ -169,6 +186,8 @@ def _create_round_phases(
     stored_bytes = span.size + span.state_size + span.patch_size
     phase_limits = {
         "seal": limits.commit_seconds,
+        # Each cell commits the seal, stores one sum and commits it, and then the root does.
+        "cells' parts": 3 * limits.commit_seconds + limits.compute_copy_seconds(span.size),
         "partial sums": 0.0,  # All but the last sum can be added before the seal.
         "reduction": span.size / limits.link_rate,  # The reducer receives one total.
         "optimizer": stored_bytes / limits.add_rate + stored_bytes / limits.hash_rate,
@@ -180,7 +199,7 @@ def _create_round_phases(
     for name, seconds, activities in parts:
         total.update(activities)
         phases.append(Phase(name, publish_time, seconds, activities, phase_limits[name], *labels))
-    seconds, limit = sum(item.seconds for item in phases), sum(phase_limits.values())
+    seconds, limit = sum(item.seconds for item in phases), sum(item.limit for item in phases)
     return [*phases, Phase("due to published", publish_time, seconds, total, limit, *labels)]
 
 
@@ -190,5 +209,6 @@ def iterate_server_phases(records: Records) -> Iterator[Phase]:
         for span in records.spans[name]:
             if span.type != "AggregateRound":
                 subject = span.job or ("failed" if span.error else "")
-                label = f"{span.program}: {span.type or name}"
+                program = f"a cell's {span.program}" if span.cell else span.program
+                label = f"{program}: {span.type or name}"
                 yield Phase(label, span.end, *span.phases[0][1:], None, span.machine, subject)

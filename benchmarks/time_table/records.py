@@ -31,9 +31,12 @@ class Span(msgspec.Struct, gc=False):
     sent: int = 0  # Bytes of bodies, to other machines.
     received: int = 0
     ordered: tuple[tuple[int, str, float], ...] = ()  # Round ID, job, and seconds since it was due.
+    sealed: tuple[int, ...] = ()  # The IDs of the rounds that begin to await the cells' parts.
     published: tuple[int, ...] = ()  # Round IDs.
     machine: str = ""
     program: str = ""
+    pid: str = ""
+    cell: int = 0
 
     @property
     def end(self) -> float:
@@ -61,6 +64,15 @@ class Records:
     spans: defaultdict[str, list[Span]] = field(default_factory=lambda: defaultdict(list))
     events: defaultdict[str, list[Any]] = field(default_factory=lambda: defaultdict(list))
 
+    @property
+    def sample_interval(self) -> int:
+        return self.events["sampling"][0]["interval"]
+
+    def count_events(self, name: str, start: float, end: float) -> int:
+        """Count those of all boxes, in the whole seconds from `start` to `end`."""
+        counts = self.events["count"]
+        return sum(x["count"] for x in counts if x["name"] == name and start <= x["time"] < end)
+
     def list_spans(self, name: str, start: float, end: float) -> list[Span]:
         return [span for span in self.spans[name] if start <= span.end < end]
 
@@ -85,14 +97,16 @@ def load_records(directory: Path, start_time: float) -> Records:
             sample["time"] -= start_time
         hardware = json.loads((path / "hardware.json").read_text())
         records.machines.append(machine := Machine(path.name, hardware, samples, set()))
+        cells = {pid: x[1] for sample in samples for pid, x in sample["processes"].items()}
         for span_path in path.glob("*.spans"):
-            machine.programs.add(program := span_path.name.partition("-")[0])
+            program, _, pid = span_path.stem.partition("-")
+            machine.programs.add(program)
             for span in read_lines(span_path, Span):
                 span.start -= start_time
                 span.machine, span.program = machine.name, program
+                span.pid, span.cell = pid, cells.get(pid, 0)
                 records.spans[span.name].append(span)
-        for history_path in path.glob("*.jsonl"):
+        for history_path in path.glob("*.events"):
             for event in read_lines(history_path):
-                event.pop("sketch", None)
                 records.events[event.pop("type")].append(event)
     return records

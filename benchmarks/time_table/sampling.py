@@ -56,18 +56,19 @@ class RoundTripProbe:
                     self._socket.sendto(_PING.pack(True, send_time), address)
 
 
-def sample_processes() -> dict[int, tuple[str, float, float, float]]:
-    """Return by PID: the kind, the CPU seconds, and the main thread's running and queued ones."""
+def sample_processes() -> dict[int, tuple[str, int, float, float, float]]:
+    """Return by PID: kind, cell, CPU seconds, and the main thread's running and queued seconds."""
     samples = {}
     for process in psutil.process_iter(["cmdline", "name", "cpu_times"]):
         with contextlib.suppress(OSError, TypeError):  # It has exited.
-            arguments = process.info["cmdline"][:5]
-            kind = next((PROGRAM_KINDS[x] for x in arguments if x in PROGRAM_KINDS), None)
+            arguments = process.info["cmdline"]
+            cell = int(arguments[-1]) if arguments[-2:-1] == ["--cell"] else 0
+            kind = next((PROGRAM_KINDS[x] for x in arguments[:5] if x in PROGRAM_KINDS), None)
             kind = kind or ("etcd" if process.info["name"] == "etcd" else "other")
             running, queued, _ = Path(f"/proc/{process.pid}/schedstat").read_text().split()
             if (cpu_seconds := sum(process.info["cpu_times"][:2])) > 0.5:
                 values = (cpu_seconds, int(running) / 1e9, int(queued) / 1e9)
-                samples[process.pid] = (kind, *(round(value, 2) for value in values))
+                samples[process.pid] = (kind, cell, *(round(value, 2) for value in values))
     return samples
 
 
@@ -91,9 +92,9 @@ def sample_machine(interface: str, disk_directory: Path) -> dict[str, Any]:
 def record_samples(
     path: Path, interface: str, disk_directory: Path, ping_hosts: list[str], port: int
 ) -> None:
-    """Write one JSON line every INTERVAL_SECONDS until the process is killed."""
+    """Append one JSON line every INTERVAL_SECONDS until the process is killed."""
     probe = RoundTripProbe(ping_hosts, port) if ping_hosts else None
-    with path.open("w", buffering=1) as file:
+    with path.open("a", buffering=1) as file:
         while True:
             sample = sample_machine(interface, disk_directory)
             sample["round_trips_ms"] = probe.take_milliseconds() if probe else []

@@ -22,6 +22,7 @@ from phases import (
     measure_overlap,
 )
 from records import Machine, Records, Span, load_records
+from roles import measure_roles
 
 TIMELINE_STEP_SECONDS = 30
 SLOW_ROUND_COUNT = 6
@@ -101,7 +102,7 @@ def print_slow_rounds(rounds: list[tuple[Span, list[Phase]]]) -> None:
         row += [f"{total.end - total.seconds:.0f}", format_seconds(total.seconds, total.limit)]
         row += [format_seconds(*(x.seconds for x in phases[:-1])), describe_activities([total])]
         rows.append(row)
-    header = ["Task", "Reducer", "Due at, s", "Lag / limit, s", "Its six phases, s", "In %"]
+    header = ["Task", "Reducer", "Due at, s", "Lag / limit, s", "Its phases, s", "In %"]
     print_table("The slowest rounds", header, rows)
 
 
@@ -116,8 +117,8 @@ def measure_processes(samples: list[dict[str, Any]]) -> tuple[Counter[str], dict
     for sample in samples:
         lasts |= sample["processes"]
         firsts = sample["processes"] | firsts
-    for pid, (kind, *values) in lasts.items():
-        cpu, running, queued = (np.array(values) - firsts[pid][1:]) / seconds
+    for pid, (kind, _, *values) in lasts.items():
+        cpu, running, queued = (np.array(values) - firsts[pid][2:]) / seconds
         cores[kind] += cpu
         loops[kind] = max(loops.get(kind, (0, 0)), (running, queued))
     return cores, loops
@@ -159,12 +160,29 @@ def print_machines(records: Records, start: float, end: float) -> None:
     print_table("Machines", header, (create_machine_row(*x) for x in pairs if len(x[1]) > 2))
 
 
+def print_roles(records: Records, start: float, end: float) -> None:
+    receipt_count, rows = max(1, records.count_events("ack", start, end)), []
+    for role, usage in sorted(measure_roles(records, start, end).items()):
+        cpu, running, queued = np.sum(usage.counters, axis=0) / sum(usage.seconds)
+        process_count = sum(usage.seconds) / (end - start)
+        cores = np.array(usage.counters)[:, 0] / usage.seconds
+        row = [role, f"{process_count:.1f}", f"{cpu * process_count:.2f}"]
+        row += [f"{1000 * cpu * sum(usage.seconds) / receipt_count:.3f}"]
+        row += ["{:.2f} / {:.2f} / {:.2f}".format(*np.percentile(cores, [50, 90, 100]))]
+        rows.append([*row, f"{running:.0%} / {queued:.0%}"])
+    header = ["Role", "Processes", "Cores", "CPU ms a receipt"]
+    header += ["One's cores in 2 s: half / 90% / last", "Its loop: running / queued"]
+    print_table("Roles", header, rows)
+
+
 def print_traffic(records: Records, start: float, end: float) -> None:
     received, sent = Counter[str](), Counter[str]()
     for name in ("request", "order", "repair", "batch", "update"):
         for span in records.list_spans(name, start, end):
-            received[span.type or name] += span.received
-            sent[span.type or name] += span.sent
+            # A sum is sampled if any of its updates is.
+            weight = 1 / (1 - (1 - 1 / records.sample_interval) ** max(1, len(span.leases)))
+            received[span.type or name] += weight * span.received
+            sent[span.type or name] += weight * span.sent
     rows = [
         [name, *(f"{counts[name] / (end - start) / 1e6:.0f}" for counts in (received, sent))]
         for name, size in (received + sent).most_common()
@@ -179,7 +197,7 @@ def print_totals(records: Records, start: float, end: float) -> None:
     ends = [event for event in events["lease_end"] if start <= event["time"] < end]
     outcomes = Counter(event["outcome"] for event in ends)
     uploads = [event for event in ends if event["outcome"] == "uploaded"]
-    update_bytes = sum(event.get("upload_bytes", 0) for event in uploads)
+    update_bytes = records.sample_interval * sum(x.get("upload_bytes", 0) for x in uploads)
     hardware = [
         machine.hardware
         for machine in records.machines
@@ -193,9 +211,15 @@ def print_totals(records: Records, start: float, end: float) -> None:
         2 * update_bytes / disk_rate,
         CORE_SECONDS_PER_UPDATE_GB * update_bytes / 1e9 / core_count,
     )
-    receipt_count = sum(start <= event["time"] < end for event in events["ack"])
+    lags = [x["time"] - x["due_time"] for x in events["version"] if start <= x["time"] < end]
     rows = [
-        ["Receipts a second", f"{receipt_count / seconds:.0f}"],
+        ["Receipts a second", f"{records.count_events('ack', start, end) / seconds:.0f}"],
+        ["Versions that the driver read", len(lags)],
+        [
+            "Their lag, s: half / 90% / last",
+            format_seconds(*np.percentile(lags or 0, [50, 90, 100])),
+        ],
+        ["Traced boxes", f"1 in {records.sample_interval}"],
         ["Ended leases", ", ".join(f"{count:,} {name}" for name, count in outcomes.most_common())],
         ["Uploaded, but no receipt", sum(item["lease"] not in acknowledged for item in uploads)],
         ["Uploaded, MB/s", f"{update_bytes / seconds / 1e6:.0f}"],
@@ -228,19 +252,22 @@ def describe_slot_time(records: Records, start: float, end: float) -> str:
 
 def create_timeline_row(records: Records, start: float, end: float) -> list[object]:
     commits = [span for span in records.list_spans("commit", start, end) if not span.error]
-    commit_times = sorted([start, end, *(span.end for span in commits)])
+    commit_times = {span.cell: [start, end] for span in records.spans["commit"]}
+    for span in commits:
+        commit_times[span.cell].append(span.end)
+    gaps = {cell: max(np.diff(sorted(times))) for cell, times in commit_times.items()}
     direct_updates = [x for x in records.list_spans("update", start, end) if x.program != "gateway"]
     samples = [x.list_samples(start, end) for x in records.machines if x.is_central]
     samples = [items for items in samples if len(items) > 2]
     round_trips = [ms for sample in chain(*samples) for ms in sample["round_trips_ms"]]
     received_rates = [np.mean(list_rates(items, "received_bytes")) / 1e6 for items in samples]
-    receipt_count = sum(start <= event["time"] < end for event in records.events["ack"])
     return [
         f"{start:.0f}",
-        f"{receipt_count / (end - start):.0f}",
-        f"{len(direct_updates) / (end - start):.0f}",
-        len({span.epoch for span in commits}),
-        format_seconds(max(np.diff(commit_times))),
+        f"{records.count_events('lease_start', start, end) / (end - start):.0f}",
+        f"{records.count_events('ack', start, end) / (end - start):.0f}",
+        f"{records.sample_interval * len(direct_updates) / (end - start):.0f}",
+        len({(span.cell, span.epoch) for span in commits}),
+        format_seconds(gaps[0], max(gaps.values())),
         "{:.0f} / {:.0f} / {:.0f}".format(*np.percentile(round_trips or [0], [50, 99, 100])),
         f"{sum(received_rates):.0f} / {max(received_rates, default=0):.0f}",
         f"{min((x['free_disk_bytes'] for x in chain(*samples)), default=0) / 1e9:.0f}",
@@ -248,8 +275,9 @@ def create_timeline_row(records: Records, start: float, end: float) -> list[obje
 
 
 def print_timeline(records: Records, end: float) -> None:
-    header = ["From, s", "Receipts a second", "Updates a second past the gateways", "Epochs"]
-    header += ["Longest gap in commits, s", "Coordinators' round trip, ms: half / 99% / last"]
+    header = ["From, s", "Grants a second", "Receipts", "Updates past the gateways"]
+    header += ["Epochs of all cells", "Longest gap in commits, s: the root / any cell"]
+    header += ["Coordinators' round trip, ms: half / 99% / last"]
     header += ["The centre receives, MB/s: all / busiest", "Least free disk, GB"]
     times = range(0, int(end) + 1, TIMELINE_STEP_SECONDS)
     print_table("Timeline", header, (create_timeline_row(records, *x) for x in pairwise(times)))
@@ -278,6 +306,7 @@ def print_tables(
         operations = (x for x in server_phases if start <= x.end < end)
         print_phases("The servers' operations", operations, MIN_OPERATION_COUNT)
         print_traffic(records, start, end)
+        print_roles(records, start, end)
         print_machines(records, start, end)
     print("\n## The whole run")
     print_timeline(records, max(end for _, end in periods))

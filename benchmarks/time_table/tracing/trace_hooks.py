@@ -262,22 +262,30 @@ def install_coordinator_hooks(output: TextIO) -> None:
     trace_span(output, Term, "_commit_batch", "commit", lambda term, epoch, index: {"epoch": epoch})
     trace_activity(ReplicatedLog, "append", "peer")
 
+    sealed_ids = set()
+
     @wrap_method(Controller, "take_output")
     def record_rounds(original, controller):
-        """Note the batch's publications, and how long its ordered rounds have been due."""
+        """Note the root's publications, its seals, and how long its ordered rounds were due."""
         commands, orders = original(controller)
-        if (span := find_span("commit")) is None:
+        state = controller.state
+        if not state.is_root or (span := find_span("commit")) is None:
             return commands, orders
+        for job in state.jobs.values():
+            if (sealed := job.sealed_round) and sealed.id not in sealed_ids:
+                sealed_ids.add(sealed.id)
+                if sealed.awaited_cells:
+                    span.fields.setdefault("sealed", []).append(sealed.id)
         reports = [item.result for item in commands if isinstance(item, PublishRound)]
         reports += [x for item in commands if isinstance(item, ApplyReports) for x in item.reports]
         for report in reports:
             if isinstance(report, RoundAggregated):
                 span.fields.setdefault("published", []).append(report.round_id)
-        state = controller.state
         for order in itertools.chain.from_iterable(orders.values()):
             job = state.jobs.get(order.inputs.job) if isinstance(order, AggregateRound) else None
             if job and job.sealed_round and (due_time := job.sealed_round.due_time) is not None:
-                item = (job.sealed_round.id, job.name, round(state.time - due_time, 3))
+                late_seconds = state.clock.to_real_seconds(state.time - due_time)
+                item = (job.sealed_round.id, job.name, round(late_seconds, 3))
                 span.fields.setdefault("ordered", []).append(item)
         return commands, orders
 

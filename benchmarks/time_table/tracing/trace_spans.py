@@ -13,6 +13,8 @@ from contextvars import ContextVar
 from itertools import pairwise
 from typing import Any, TextIO
 
+from trace_sampling import is_span_sampled
+
 # Of concurrent activities, the first in this order counts. Those after "network" are waits.
 ACTIVITIES = (
     "computing",
@@ -115,5 +117,6 @@ def open_span(
         span.is_open = False
         with contextlib.suppress(ValueError):  # The collector closes a coroutine in any context.
             _current_span.reset(token)
-        output.write(span.encode() + "\n")
+        if is_span_sampled(span.fields):
+            output.write(span.encode() + "\n")
         span.intervals.clear()
