@@ -32,6 +32,7 @@ A file describes the commit that it names, and [the docs](../docs/architecture.m
 - [Figures from before compression and cells](figures-9d0441e.md)
 - [Compressed updates and cells on separate machines](full-size.md)
 - [Where the time goes](where-the-time-goes.md)
+- [Where the time goes in `national`](where-the-time-goes-national.md)
 
 ## The path of an update
 
