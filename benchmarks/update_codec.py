@@ -51,6 +51,15 @@ def create_delta(kind: str, parameter_count: int, generator: np.random.Generator
     return delta
 
 
+def create_weights(kind: str, delta: Array, generator: np.random.Generator) -> Array:
+    """`rescaled` also rescales `delta`, as if every second input were 1,000 times larger."""
+    weights = generator.standard_normal(delta.shape, np.float32)
+    if kind == "rescaled":
+        weights[:, ::2] *= 1e-3
+        delta[:, ::2] *= 1e-3
+    return weights
+
+
 def measure_milliseconds(function: Callable[[], object]) -> float:
     start_time = time.process_time()
     function()
@@ -82,13 +91,14 @@ def check_update(
 
 def measure_encoding(model: Buffer, delta: Array, bits: float | None) -> str:
     """`bits` is None for `native`."""
-    layout, trained, start_time = parse_layout(model), {"weight": delta}, time.process_time()
+    trained = {"weight": view_tensors(model)["weight"] + delta}
+    layout, start_time = parse_layout(model), time.process_time()
     update: Buffer = b""
     check = None
     if bits is None:
         update = encode_update(model, trained).data
     else:
-        update = create_update_quantizer(model, trained).encode(bits)
+        update = create_update_quantizer(model, trained, has_slice_scales=True).encode(bits)
         check = StreamCheck(
             "box:1", create_quantization(measure_quantized_size(layout, ()), bits), 1
         )
@@ -119,14 +129,16 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--parameters", type=int, default=50_000_000)
     parser.add_argument("--bits", type=float, nargs="+", default=[0.25])
-    parser.add_argument("--deltas", nargs="+", default=["even", "normal", "uneven", "embedding"])
+    parser.add_argument(
+        "--deltas", nargs="+", default=["even", "normal", "uneven", "embedding", "rescaled"]
+    )
     parser.add_argument("--repeats", type=int, default=3)
     options = parser.parse_args()
     columns = ("MB", "variance", "encode s", "alone ms", "in 16 ms", "check ms")
     print(f"{'delta':10} {'bits':>6}", *(f"{name:>8}" for name in columns))
     for kind in options.deltas:
         delta = create_delta(kind, options.parameters, np.random.default_rng())
-        model = serialize_tensors({"weight": np.zeros_like(delta)})
+        model = serialize_tensors({"weight": create_weights(kind, delta, np.random.default_rng())})
         for bits in [None, *options.bits] * options.repeats:
             print(
                 f"{kind:10} {bits or 'native':>6}", measure_encoding(model, delta, bits), flush=True

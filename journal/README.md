@@ -51,6 +51,7 @@ A file describes the commit that it names, and [the docs](../docs/architecture.m
 ## Compression
 
 - [The codec of quantized updates](update-codec.md)
+- [Small slices get a finer step](slice-scales.md)
 - [Versions are published as patches](version-patches.md)
 - [A quantized job starts with a keyframe](keyframes.md)
 - [Time to a target accuracy, against Flower and NVFlare](time-to-quality.md)

@@ -36,10 +36,9 @@ and "Proof" that the journal shows two cases that no rule can tell apart, or a b
 | 15.8 | The download of a dropped version shows no message | `api/test_dashboard_open_bugs.py::test_download_of_a_dropped_version_shows_a_message` | No |
 | 16.38 | A new leader expires the evaluations that its predecessor deferred | `leadership/test_evaluation_reports.py::test_new_leader_keeps_an_evaluation_that_its_predecessor_deferred` | No |
 | 13.15 | Short rounds drop a pooled site's updates | `deterministic/test_short_pooled_rounds.py::test_every_update_finds_partners` | Yes |
-| 16.14 | A small pooled sum shows its `int8` or 16-bit updates | `gateway/test_rounded_sums.py::test_sum_does_not_show_its_members` | Yes |
-| 16.24 | Small columns of a tensor lose their signal | `aggregation/test_tensor_scales.py::test_update_keeps_a_column_of_a_small_scale` | On paper |
-| 16.42 | A coarse pooled sum shrinks tiny tensors | `aggregation/test_tensor_scales.py::test_coarse_sum_keeps_the_mean_of_tiny_tensors` | No |
-| 16.43 | A keyframe zeroes deviations that share a vector with means | `aggregation/test_tensor_scales.py::test_keyframe_keeps_deviations_that_are_concatenated_with_means` | No |
+| 16.14 | A small pooled sum shows its updates of integer tensors | `gateway/test_rounded_sums.py::test_sum_does_not_show_the_members_of_a_model_with_few_steps` | Proof |
+| 16.24 | A large tensor's patch delays slices that are over 30,000 times smaller | `aggregation/test_slice_scales.py::test_patch_of_a_large_tensor_keeps_rows_that_are_a_million_times_smaller` | Yes |
+| 16.43 | A keyframe zeroes deviations that are scattered among weights | `aggregation/test_tensor_scales.py::test_keyframe_keeps_a_single_deviation_among_weights` | Proof |
 | 7.89 | Rounds exceed `target_updates` | `scheduling/test_share.py::test_max_leases_keeps_rounds_near_target_updates` | Yes |
 | 7.122 | A hung dataset stops bundles | `agent/test_file_faults.py::test_bundle_trains_while_another_dataset_hangs` | On paper |
 | 7.133 | `target_updates` costs a share | `scheduling/test_early_seals.py::test_surplus_of_a_task_with_target_updates_yields_to_another_share` | Yes |

@@ -1,4 +1,4 @@
-# 16.24 Small columns of a tensor lose their signal (open)
+# 16.24 Small columns of a tensor lost their signal (partly open)
 
 - **Found by:** the clients tester, a model, as a lead. The developer, a model, reproduced it with the production codec and aggregation in one process.
 - **Symptom:** Every second input of an MLP was 1,000 times larger, and its weights and deltas that much smaller. After 40 rounds of 8 updates, three seeds had these test losses:
@@ -11,5 +11,7 @@
   | `quantized` with the fix of 10.9 | 1.1 to 2.1 |
 
 - **Cause:** A scale covers consecutive values: 1,024 in `int8`, a chunk in `quantized`, and a whole tensor in a patch. A row has all columns.
-- **No fix was built.** On paper, a step that is fine enough for the small columns costs the others 10 more bits each. A rule from the deltas alone would also take that cost for every rarely active unit. A scale for each row and column would fix it, and needs new formats for updates and patches.
-- **Test:** `test_update_keeps_a_column_of_a_small_scale` in `tests/aggregation/test_tensor_scales.py`, a strict xfail.
+- **Fix:** A slice whose weights and change are both small gets a finer step, in updates, sums and patches. See [the design](../slice-scales.md).
+- **Test:** `tests/aggregation/test_slice_scales.py`, and `tests/gateway/test_small_slices.py` on real processes.
+- **Cost:** Only tensors with such slices pay. A patch has 0.5 bit more, and an `int8` tensor twice the bytes. Agents of 0.5.0 keep the bug in their updates.
+- **Open:** A patch's levels have 16 bits. Beyond a ratio of about 30,000 a tensor stays exact, but only up to 65,536 values for all such tensors. That case is a strict xfail.

@@ -33,7 +33,7 @@ from lomara.protocol.tensors.quantized import (
     MAGIC,
     ROUNDED_HEADER,
     STREAM_HEADER,
-    list_exact_tensors,
+    list_special_tensors,
 )
 from lomara.protocol.tensors.quantizer import (
     create_update_quantizer,
@@ -217,7 +217,7 @@ def test_forwarded_updates_are_unchanged():
 def test_rounded_sum_repeats_its_noise_and_is_bounded_by_its_members():
     streams = [create_stream(seed) for seed in range(3)]
     total, exact_names = add_terms([Term(x, 1.0) for x in streams]), {"count", *STATISTICS}
-    assert list_exact_tensors(streams[0], LAYOUT) == exact_names
+    assert list_special_tensors(streams[0], LAYOUT) == (exact_names, set())
 
     rounded = encode_sum(total, LAYOUT, exact_names, 8.0, 3000, ["a", "b"])
 

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 from support.quantized import decode_stream
 
-from lomara.aggregation import Term, accumulate_terms, aggregate_round, get_sum_layout
+from lomara.aggregation import aggregate_round, get_sum_layout
 from lomara.aggregation.forwarding import encode_sum
 from lomara.aggregation.sum_validation import decode_sum
 from lomara.protocol.limits import UpdateLimits
@@ -12,7 +12,6 @@ from lomara.protocol.link import MemberWeight, Update
 from lomara.protocol.quantization import compute_noise_factor, create_quantization
 from lomara.protocol.tensors import (
     allocate_buffer,
-    encode_update,
     parse_layout,
     serialize_tensors,
     view_tensors,
@@ -164,43 +163,79 @@ def test_keyframe_keeps_a_slice_of_a_small_scale(axis, scale):
     assert np.linalg.norm(actual - expected) < 0.1 * np.linalg.norm(expected)
 
 
-@pytest.mark.xfail(strict=True, reason="the columns of a tensor share one step")
-@pytest.mark.parametrize("encoding", ["int8", "quantized"])
-def test_update_keeps_a_column_of_a_small_scale(encoding):
-    delta = np.random.default_rng(7).standard_normal((512, 32), np.float32)
-    delta[:, ::2] *= 1e-3
-    model = serialize_tensors({"weight": np.zeros_like(delta)})
-    if encoding == "int8":
-        update = encode_update(model, {"weight": delta}, encoding).data
-    else:
-        update = encode_delta({"weight": delta}, 4)
-
-    layout = parse_layout(model)
-    accumulate_terms(total := allocate_file(get_sum_layout(layout)), layout, [Term(update, 1.0)])
-
-    errors = view_tensors(total)["weight"] - delta
-    assert np.linalg.norm(errors[:, ::2]) < 0.5 * np.linalg.norm(delta[:, ::2])
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the vector has both signs")
-def test_keyframe_keeps_deviations_that_are_concatenated_with_means():
+@pytest.mark.parametrize(
+    "arrange",
+    [
+        np.concatenate,
+        lambda parts: np.stack(parts, axis=1).ravel(),
+        lambda parts: np.hstack([part.reshape(-1, 20) for part in parts]),
+        lambda parts: np.hstack([part.reshape(-1, 500) for part in parts]),
+        lambda parts: np.vstack([part.reshape(-1, 500) for part in parts]),
+        lambda parts: np.concatenate([parts[0], parts[1][:40], parts[0]]),
+    ],
+    ids=["concatenated", "interleaved", "narrow_rows", "wide_rows", "row_blocks", "few"],
+)
+@pytest.mark.parametrize("sign", [1, -1])
+def test_keyframe_keeps_deviations_that_share_a_tensor_with_means(sign, arrange):
     generator = np.random.default_rng(8)
-    parts = [generator.standard_normal(20_000), generator.lognormal(0, 1.5, 20_000)]
+    means, deviations = generator.standard_normal(20_000), generator.lognormal(0, 1.5, 20_000)
+    deviations[100::50] = 0  # Constant features.
+    values = np.float32(sign * arrange([means, deviations]))
+    is_deviation = arrange([np.zeros(20_000, bool), np.ones(20_000, bool)])
 
-    assert round_to_keyframe(np.concatenate(parts, dtype=np.float32))[20_000:].all()
+    actual = round_to_keyframe(values)
+
+    np.testing.assert_allclose(actual[is_deviation], values[is_deviation], rtol=1 / 32)
+
+
+def test_keyframe_rounds_a_matrix_in_which_a_few_filters_have_one_sign():
+    values = np.random.default_rng(8).standard_normal((256, 16, 3, 3), np.float32)
+    values[::32] = np.abs(values[::32])
+
+    _, patch = create_keyframe(serialize_tensors({"x": values}), (), allocate_buffer)
+
+    assert len(patch) < values.size
+
+
+@pytest.mark.parametrize("mean", [0.5, 2.0])
+def test_keyframe_rounds_a_vector_in_which_one_sign_is_rare(mean):
+    values = np.float32(np.random.default_rng(8).normal(mean, 1, 300_000))
+
+    assert not np.array_equal(round_to_keyframe(values), values)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="16.43: it has no run of one sign")
+def test_keyframe_keeps_a_single_deviation_among_weights():
+    values = np.random.default_rng(8).standard_normal(20_000, np.float32)
+    values[77] = 1e-4
+
+    assert round_to_keyframe(values)[77]
+
+
+def create_tiny_tensors(pair_count):
+    generator = np.random.default_rng(9)
+    return {
+        f"{index:03}.{kind}": generator.standard_normal(size, np.float32)
+        for index in range(pair_count)
+        for kind, size in (("bias", 4), ("weight", 3072))
+    }
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a large draw is scaled down")
 def test_coarse_sum_keeps_the_mean_of_tiny_tensors():
-    generator = np.random.default_rng(9)
-    deltas = {
-        f"{index:03}.{kind}": generator.standard_normal(size, np.float32)
-        for index in range(100)
-        for kind, size in (("bias", 4), ("weight", 3072))
-    }
+    deltas = create_tiny_tensors(100)
     draws = [decode_stream(encode_dense_sum(deltas, 0.06, seed), deltas) for seed in range(64)]
 
     biases = {name: values for name, values in deltas.items() if name.endswith("bias")}
     products = [sum(draw[name] @ values for name, values in biases.items()) for draw in draws]
     assert np.mean(products) > 0.95 * sum(values @ values for values in biases.values())
+
+
+@pytest.mark.parametrize("bits", [0.01, 0.06, 0.25])
+def test_coarse_sum_rarely_draws_a_chunk_at_its_norm_bound(bits):
+    deltas = create_tiny_tensors(200)
+
+    draw = decode_stream(encode_dense_sum(deltas, bits), deltas)
+
+    ratios = np.array([np.linalg.norm(draw[x]) / np.linalg.norm(y) for x, y in deltas.items()])
+    assert np.count_nonzero(ratios > 0.9999 * compute_noise_factor(bits)) <= 2

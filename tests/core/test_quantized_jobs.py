@@ -182,3 +182,4 @@ def test_exact_statistics_of_int8_wait_until_every_worker_accepts_them(cluster_v
     terms = get_terms(scenario, GrantWriter(scenario.state), scenario.grant("a"))
 
     assert terms.has_exact_statistics is expected
+    assert terms.has_slice_scales is expected

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from support.evaluations import Site
 from support.gateway_updates import create_update
 
+from lomara.aggregation import validate_update
 from lomara.aggregator.commit import Batch
 from lomara.aggregator.sums import SpooledUpdate
 from lomara.aggregator.tickets import create_ticket
@@ -78,14 +79,19 @@ def measure_recovered_fraction(total, bodies):
     return np.mean(first_grid[errors.argmin(axis=1)] == expected)
 
 
-def grant_lease(encoding, min_sum_size, cluster_version=5):
-    """Return the state, and the ticket of a lease at the site."""
+def create_order(encoding, min_sum_size, cluster_version):
     site = Site(min_sum_size, "a")
     site.state.cluster_version = cluster_version
     site.submit(encoding=encoding)
     lease = find_lease(site.state, site.grant("a"))
     ((_, order),) = GrantWriter(site.state).create_orders([lease])
-    return site.state, create_ticket(order.terms, order.leases[0], "site")
+    return site.state, order
+
+
+def grant_lease(encoding, min_sum_size, cluster_version=5):
+    """Return the state, and the ticket of a lease at the site."""
+    state, order = create_order(encoding, min_sum_size, cluster_version)
+    return state, create_ticket(order.terms, order.leases[0], "site")
 
 
 @pytest.mark.parametrize("encoding", ["int8", "bfloat16"])
@@ -120,15 +126,71 @@ def test_gateway_accepts_only_an_encoding_that_its_site_is_leased(
             writer.check_ticket(replace(ticket, encoding="int8"))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="16.14")
-async def test_sum_does_not_show_the_members_of_a_16_bit_model():
+@pytest.mark.parametrize(
+    ("min_sum_size", "cluster_version", "expected"),
+    [(1, 5, False), (2, 5, True), (7, 5, True), (8, 5, False), (2, 4, False)],
+)
+def test_native_lease_of_a_small_sum_is_dithered(min_sum_size, cluster_version, expected):
+    assert create_order("native", min_sum_size, cluster_version)[1].terms.is_dithered is expected
+
+
+def encode_step_counts(dtype, step_counts, is_dithered):
+    """Return a model of ones, and the updates that add those numbers of its spacing."""
+    model = serialize_tensors({"weight": np.ones(SIZE, dtype), "count": np.array(0)})
+    spacing = 1 if dtype == np.int32 else float(ml_dtypes.finfo(dtype).eps)
+    trained = [
+        {"weight": (1 + spacing * x).astype(dtype), "count": np.array(3)} for x in step_counts
+    ]
+    bodies = [encode_update(model, x, is_dithered=is_dithered).data for x in trained]
+    for body in bodies:
+        validate_update(body, parse_layout(model), "native")
+    return model, bodies, spacing
+
+
+@pytest.mark.parametrize(
+    "dtype",
+    [
+        ml_dtypes.bfloat16,
+        np.float16,
+        pytest.param(
+            np.int32, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="16.14")
+        ),
+    ],
+)
+async def test_sum_does_not_show_the_members_of_a_model_with_few_steps(dtype):
     """Its trained values differ from the base by a few steps, whatever the encoding is."""
-    model = serialize_tensors({"weight": np.ones(SIZE, ml_dtypes.bfloat16), "count": np.array(0)})
-    step_counts = np.random.default_rng(0).integers(0, 20, (2, SIZE))
-    trained = [(1 + counts / 128).astype(ml_dtypes.bfloat16) for counts in step_counts]
-    bodies = [encode_update(model, {"weight": x, "count": np.array(3)}).data for x in trained]
+    step_counts, fractions = np.random.default_rng(0).integers(0, 20, (2, SIZE)), {}
+    for is_dithered in (False, True):
+        model, bodies, spacing = encode_step_counts(dtype, step_counts, is_dithered)
 
-    total = await compute_sum(bodies, "native", 2, model)
+        total = await compute_sum(bodies, "native", 2, model)
 
-    remainders = (128 * total[:, None] - WEIGHTS[0] * np.arange(20)) % WEIGHTS[1]
-    assert np.mean(remainders.argmin(axis=1) == step_counts[0]) < 0.2
+        remainders = (total[:, None] / spacing - WEIGHTS[0] * np.arange(20)) % WEIGHTS[1]
+        fractions[is_dithered] = np.mean(remainders.argmin(axis=1) == step_counts[0])
+    assert fractions[False] == 1
+    assert fractions[True] < 0.2
+
+
+@pytest.mark.parametrize("dtype", [ml_dtypes.bfloat16, np.float16, ml_dtypes.float8_e4m3fn])
+def test_dither_is_unbiased_repeatable_and_within_the_rounding_of_its_dtype(dtype):
+    step_counts = np.arange(SIZE) % 4
+
+    _, bodies, spacing = encode_step_counts(dtype, [step_counts] * 2, is_dithered=True)
+
+    errors = view_tensors(bodies[0])["weight"] / spacing - step_counts
+    assert bodies[0] == bodies[1]
+    assert 0.45 < np.abs(errors).max() <= 0.5
+    assert abs(errors.mean()) < 0.03
+    assert not errors[step_counts == 0].any()
+
+
+def test_dither_keeps_values_that_were_trained_in_float32():
+    model = serialize_tensors({"half": np.ones(9, np.float16), "single": np.ones(9, np.float32)})
+    trained = {"half": np.full(9, 1 + 2**-15, np.float32), "single": np.full(9, 2, np.float32)}
+
+    deltas = view_tensors(encode_update(model, trained, is_dithered=True).data)
+
+    assert {name: set(x.tolist()) for name, x in deltas.items()} == {
+        "half": {2**-15},
+        "single": {1},
+    }

@@ -56,11 +56,14 @@ def decode_stream(stream: bytes, model: dict[str, np.ndarray]) -> dict[str, np.n
     while file.tell() < len(stream):
         length, kind = _unpack_fields(file, "<IB")
         chunks.append(values := np.zeros(length))
-        if kind:
+        if kind in EXACT_DTYPES:
             data = _decompress_frame(file.read(*_unpack_fields(file, "<I")))
             values[:] = np.frombuffer(data, EXACT_DTYPES[kind])
         else:
             stride, first, scale = _unpack_fields(file, "<BBf")
+            if kind == 7:
+                data = _decompress_frame(file.read(*_unpack_fields(file, "<I")))
+                scale *= 0.5 ** np.frombuffer(data, np.uint8)
             values[first::stride] = scale * _read_levels(file, values[first::stride].size)
     remaining, deltas = np.concatenate(chunks), {}
     for name in sorted(model, key=lambda name: (not _has_wide_sum(model[name]), name)):

@@ -4,7 +4,7 @@ Forwarded updates lose nothing. A re-encoded sum is one stream, which shows no s
 """
 
 import struct
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 
 import numpy as np
 
@@ -14,6 +14,8 @@ from lomara.protocol.tensors.compression import create_stream_error
 from lomara.protocol.tensors.layout import view_components
 from lomara.protocol.tensors.levels import slice_stream
 from lomara.protocol.tensors.quantizer import Quantizer, measure_quantized_size
+from lomara.protocol.tensors.slice_scales import find_slice_scales
+from lomara.protocol.tensors.updates import get_scale_ranges
 
 # It is followed by each member's size and update, in the order of the members.
 FORWARDED_MAGIC = b"LOMARAU1"
@@ -55,10 +57,12 @@ def encode_sum(
     bits_per_parameter: float,
     max_bytes: int,
     member_digests: Sequence[str],
+    scaled_names: Collection[str] = (),
 ) -> bytes:
     """Round a dense sum. The stream exceeds max_bytes only if its exact tensors do.
 
     Equal members give equal noise, so the mean of repeated transfers shows no more than one.
+    A gateway does not read the weights, so only the tensors in scaled_names can have small slices.
     """
     entries = get_sum_layout(model_layout).tensors
 
@@ -67,7 +71,14 @@ def encode_sum(
 
     size = measure_quantized_size(model_layout, exact_names, is_sum=True)
     seed = int(compute_digest(" ".join(sorted(member_digests)).encode()), 16)
-    quantizer = Quantizer(model_layout, read_components, exact_names, is_sum=True)
+    slice_scales = {}
+    for name in get_scale_ranges(model_layout).keys() & scaled_names:
+        values = view_components(total, entries[name])
+        if scales := find_slice_scales(entries[name].shape, values.__getitem__):
+            slice_scales[name] = scales
+    quantizer = Quantizer(
+        model_layout, read_components, exact_names, is_sum=True, slice_scales=slice_scales
+    )
     return quantizer.encode(
         bits_per_parameter, max(max_bytes, size.fixed_bytes), np.random.default_rng(seed)
     )

@@ -218,6 +218,7 @@ def aggregate_round(
             staleness = mean_staleness if own_staleness is None else own_staleness
             tensors[name] = RoundedTensor(
                 dtype=layout.tensors[name].dtype,
+                shape=layout.tensors[name].shape,
                 current=step.current,
                 change=step.output_change,
                 output=step.output,

@@ -7,7 +7,7 @@ change, so errors do not add up. docs/aggregation.md has the formulas.
 import math
 from collections.abc import Callable, Mapping, Sequence
 from functools import partial
-from itertools import cycle
+from itertools import accumulate, cycle
 from typing import NamedTuple
 
 import msgspec
@@ -29,6 +29,11 @@ from lomara.protocol.tensors.patches import (
     RecordKind,
     add_levels,
 )
+from lomara.protocol.tensors.slice_scales import (
+    SliceScales,
+    compute_powers_of_two,
+    find_slice_scales,
+)
 
 # The smallest tensors, such as biases, stay exact within an allowance that they share.
 _MAX_EXACT_SIZE = 4096
@@ -40,6 +45,10 @@ _STEP_SEARCH_COUNT = 12
 # The bounds of a step, relative to its tensor's largest change.
 _MIN_RELATIVE_STEP = 32 / MAX_LEVEL
 _MAX_RELATIVE_STEP = 0.975 / ROUNDING_THRESHOLD
+# A tensor whose levels lack more octaves than this for its smallest slice stays exact, within an
+# allowance of values that such tensors share.
+_MAX_MISSING_OCTAVES = 2
+_WIDE_TENSOR_ALLOWANCE = 1 << 16
 
 
 class Rounding(NamedTuple):
@@ -48,10 +57,33 @@ class Rounding(NamedTuple):
     keyframe_steps: dict[str, float]  # Of each tensor that the base's keyframe rounds, if any.
 
 
+class _Step(NamedTuple):
+    """A patch has one step for a tensor, so all but its smallest slices skip levels."""
+
+    size: float  # 0: the tensor stays exact.
+    scales: SliceScales | None = None
+    max_exponent: int = 0  # Larger exponents count as this one, which MAX_LEVEL limits.
+
+    @property
+    def patch_step(self) -> float:
+        return math.ldexp(self.size, -self.max_exponent)
+
+    def compute_levels(self, difference: Array, start: int) -> Array:
+        """Return the multiples of patch_step for the block at the flat index `start`."""
+        if self.scales is None:
+            return _compute_levels(difference, self.size)
+        exponents = self.scales.expand_exponents(start, start + difference.size)
+        np.minimum(exponents, self.max_exponent, out=exponents)
+        levels = _compute_levels(difference * compute_powers_of_two(exponents), self.size)
+        levels <<= self.max_exponent - exponents
+        return levels
+
+
 class RoundedTensor(NamedTuple):
     """Flat views of a tensor whose exact change is known, and whose output is not yet written."""
 
     dtype: str
+    shape: tuple[int, ...]
     current: Array
     change: Array  # With the previous residual. It may share its memory with an output.
     output: Array
@@ -61,7 +93,7 @@ class RoundedTensor(NamedTuple):
     min_bits: float
     keyframe_step: float | None
 
-    def compute_exact_values(self, indices: slice) -> Array:
+    def compute_exact_values(self, indices: slice | Array) -> Array:
         return self.add_change(self.current[indices], self.change[indices])
 
     def compute_base(self, indices: slice) -> Array:
@@ -69,6 +101,9 @@ class RoundedTensor(NamedTuple):
         if self.keyframe_step is None:
             return self.current[indices]
         return round_to_keyframe(self.current[indices], self.keyframe_step, self.dtype)
+
+    def compute_difference(self, indices: slice | Array) -> Array:
+        return self.subtract(self.compute_exact_values(indices), self.current[indices])
 
     def subtract(self, values: Array, start: Array) -> Array:
         """Both have the tensor's dtype, so a change that it cannot hold takes no bits."""
@@ -114,19 +149,20 @@ def round_model(
 
     with np.errstate(all="ignore"):
         steps = {name: _choose_step(x, max(bits, x.min_bits)) for name, x in tensors.items()}
+    steps |= dict.fromkeys(_select_wide_tensors(tensors, steps), _Step(0.0))
     blocks = [(name, indices) for name in tensors for indices in tensors[name].list_blocks()]
     ranges = map_ranges(partial(_round_blocks, tensors, steps), blocks, thread_count)
     for name, step in steps.items():
-        if step:
-            records[name] = [bytes([RecordKind.ROUNDED]), STEP.pack(step)]
+        if step.size:
+            records[name] = [bytes([RecordKind.ROUNDED]), STEP.pack(step.patch_step)]
         else:
             entry = layout.tensors[name]
             records[name] = _encode_exact_record(model, output, entry, name in keyframe_steps)
     for name, coded in (block for blocks_of_range in ranges for block in blocks_of_range):
         records[name].append(coded)
     parts = [part for name in layout.tensors for part in records[name]]
-    steps = {name: step for name, step in steps.items() if step}
-    return Rounding(b"".join([PATCH_MAGIC, *parts]), steps, dict(keyframe_steps))
+    sizes = {name: step.size for name, step in steps.items() if step.size}
+    return Rounding(b"".join([PATCH_MAGIC, *parts]), sizes, dict(keyframe_steps))
 
 
 def add_rounding(
@@ -155,28 +191,55 @@ def _encode_exact_record(
     return [bytes([RecordKind.EXACT]), values]
 
 
-def _choose_step(tensor: RoundedTensor, bits: float) -> float:
+def _select_wide_tensors(
+    tensors: Mapping[str, RoundedTensor], steps: Mapping[str, _Step]
+) -> list[str]:
+    """Return those that stay exact because their slices' scales differ too much for the levels."""
+    candidates = sorted(
+        (tensors[name].current.size, name)
+        for name, step in steps.items()
+        if step.scales and step.scales.max_exponent > step.max_exponent + _MAX_MISSING_OCTAVES
+    )
+    totals = accumulate(size for size, _ in candidates)
+    return [x for (_, x), y in zip(candidates, totals, strict=True) if y <= _WIDE_TENSOR_ALLOWANCE]
+
+
+def _choose_step(tensor: RoundedTensor, bits: float) -> _Step:
     """Return the least step at which the levels have an entropy of `bits`, or 0 to keep it exact.
 
     The largest change always gets a level, so a tensor of equal magnitudes cannot starve.
     """
     high, work_dtype = tensor.max_difference, tensor.change.dtype
     if not 0 < high < math.inf:
-        return 0.0
+        return _Step(0.0)
+    max_difference = high + (tensor.keyframe_step or 0.0) / 2
     low = max(high * _MIN_RELATIVE_STEP, float(np.finfo(work_dtype).tiny))
     # A keyframe's error is at most half of its step, and the levels must also cover that.
     low = max(low, (tensor.keyframe_step or 0.0) / (MAX_LEVEL / 2))
     high = min(max(high * _MAX_RELATIVE_STEP, low), float(np.finfo(work_dtype).max))
     indices = get_sample_indices(tensor.current.size)
-    sample = tensor.subtract(tensor.compute_exact_values(indices), tensor.current[indices])
-    sample = sample.astype(np.float64)
+    sample = tensor.compute_difference(indices).astype(np.float64)
+    read_weights = tensor.current.__getitem__
+    scales = find_slice_scales(
+        tensor.shape, tensor.compute_difference, read_weights, has_residual=True
+    )
+    if scales:
+        exponents = scales.compute_exponents(np.arange(0, indices.stop, indices.step))
+        sample *= compute_powers_of_two(exponents)
     for _ in range(_STEP_SEARCH_COUNT):
         step = math.sqrt(low) * math.sqrt(high)
         if _measure_entropy(_compute_levels(sample, step)) > bits:
             low = step
         else:
             high = step
-    return float(work_dtype.type(high))
+    step = float(work_dtype.type(high))
+    if scales is None:
+        return _Step(step)
+    # The patch's step must be a normal number, and the largest level within MAX_LEVEL of it.
+    max_ratio = min(
+        MAX_LEVEL / (max_difference / step + 1), step / float(np.finfo(work_dtype).tiny)
+    )
+    return _Step(step, scales, min(scales.max_exponent, max(0, math.floor(math.log2(max_ratio)))))
 
 
 def _compute_levels(difference: Array, step: float) -> Array:
@@ -193,7 +256,7 @@ def _measure_entropy(levels: Array) -> float:
 
 def _round_blocks(
     tensors: Mapping[str, RoundedTensor],
-    steps: Mapping[str, float],
+    steps: Mapping[str, _Step],
     blocks: Sequence[tuple[str, slice]],
 ) -> list[tuple[str, bytes]]:
     """Return the tensor's name and the coded levels for each block of a tensor with a step."""
@@ -202,10 +265,10 @@ def _round_blocks(
         for name, indices in blocks:
             tensor, step = tensors[name], steps[name]
             values = tensor.compute_exact_values(indices)
-            if step:
+            if step.size:
                 base = tensor.compute_base(indices)
-                levels = _compute_levels(tensor.subtract(values, base), step)
-                values = add_levels(base, levels, step, tensor.dtype)
+                levels = step.compute_levels(tensor.subtract(values, base), indices.start)
+                values = add_levels(base, levels, step.patch_step, tensor.dtype)
                 coded_blocks.append((name, encode_levels(levels)))
             residual = tensor.subtract(values, tensor.current[indices])
             np.subtract(tensor.change[indices], residual, out=residual)

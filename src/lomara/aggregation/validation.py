@@ -37,7 +37,7 @@ from lomara.protocol.tensors.layout import (
 )
 from lomara.protocol.tensors.norms import sum_block_squares, sum_squares
 from lomara.protocol.tensors.quantized import read_declared_norm
-from lomara.protocol.tensors.updates import SCALES_TENSOR, list_quantized_tensors
+from lomara.protocol.tensors.updates import SCALES_TENSOR, get_scale_ranges, list_quantized_tensors
 
 
 class ValidatedUpdate(NamedTuple):
@@ -57,8 +57,13 @@ class NormLimitError(LomaraError):
 
 @lru_cache(maxsize=LAYOUT_CACHE_SIZE)
 def _get_widest_layout(model_layout: Layout, encoding: Encoding) -> Layout:
-    """A ticket names no statistics, so any tensor of an int8 update may be exact."""
-    return get_update_layout(model_layout, encoding, frozenset(model_layout.tensors))
+    """A ticket names no statistics, so any tensor of an int8 update may be exact.
+
+    Any `native` update may be dithered.
+    """
+    return get_update_layout(
+        model_layout, encoding, frozenset(model_layout.tensors), is_dithered=True
+    )
 
 
 def get_max_update_size(model_layout: Layout, encoding: Encoding) -> int:
@@ -166,7 +171,10 @@ def _parse_update_layout(update: Buffer, model_layout: Layout, encoding: Encodin
     widest = _get_widest_layout(model_layout, encoding).tensors
     for name, entry in expected.tensors.items():
         actual = layout.tensors[name]
-        if actual.dtype not in (entry.dtype, widest[name].dtype) or actual.shape != entry.shape:
+        dtypes = {entry.dtype, widest[name].dtype}
+        if encoding == "int8" and name in get_scale_ranges(model_layout):
+            dtypes.add("BF16")
+        if actual.dtype not in dtypes or actual.shape != entry.shape:
             raise LomaraError(
                 "invalid",
                 f"tensor {name!r} of the update is {actual.dtype} with shape {actual.shape}; "

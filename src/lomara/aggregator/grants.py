@@ -59,6 +59,8 @@ def create_grant(
         buffer_tensors=terms.buffer_tensors,
         head_buffer_tensors=terms.head_buffer_tensors,
         has_exact_statistics=terms.has_exact_statistics,
+        has_slice_scales=terms.has_slice_scales,
+        is_dithered=terms.is_dithered,
         commit_wall_time=context.link.frame_wall_time,
         slices=lease.slices,
         is_uplink_fixed=terms.is_uplink_fixed,

@@ -122,6 +122,11 @@ def packs_residuals(state: ClusterState) -> bool:
     return _has_version_5(state)
 
 
+def accepts_slice_scales(state: ClusterState) -> bool:
+    """Whether a `quantized` update may have scaled chunks, and an `int8` one bfloat16 tensors."""
+    return _has_version_5(state)
+
+
 def drops_keyframe_on_failure(state: ClusterState) -> bool:
     """Whether a job drops its keyframe after a lease of it has failed."""
     return _has_version_5(state)

@@ -100,7 +100,7 @@ class Lease(Record):
     work_bounds: WorkBounds | None = None  # None: it is not elastic.
     is_work_changed: bool = False  # Its work_fraction is not that of its grant.
     missing_boxes: tuple[str, ...] = ()  # Without these, its gateway can send its update in no sum.
-    is_native_forced: bool = False  # Its site's min_sum_size replaces the task's encoding.
+    is_native_forced: bool = False  # Its site's min_sum_size needs a dithered `native` update.
 
     def apply_capacity_event(self, event: states.CapacityEvent) -> None:
         try:

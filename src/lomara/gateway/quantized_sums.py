@@ -8,7 +8,7 @@ from lomara.aggregator.context import IngestContext
 from lomara.aggregator.sums import SpooledUpdate, detect_damaged_file
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.tensors import compute_digest
-from lomara.protocol.tensors.quantized import list_exact_tensors
+from lomara.protocol.tensors.quantized import list_special_tensors
 
 
 def is_forwarding_smaller(members: Sequence[SpooledUpdate]) -> bool:
@@ -40,14 +40,16 @@ async def round_sum(
     total: memoryview,
     bits_per_parameter: float,
 ) -> memoryview:
-    """A ticket names no statistics, so a tensor stays exact if it is exact in any member."""
-    layout, exact_names = members[0].layout, set[str]()
+    """A ticket names no statistics, so a tensor stays exact, or scaled, if any member's is."""
+    layout, exact_names, scaled_names = members[0].layout, set[str](), set[str]()
     for member in members:
         data = await _load_update(context, member)
-        exact_names |= await context.compute_threads.run(list_exact_tensors, data, layout)
+        exact, scaled = await context.compute_threads.run(list_special_tensors, data, layout)
+        exact_names |= exact
+        scaled_names |= scaled
     max_bytes = sum(member.slot.size for member in members)
     digests = [member.digest for member in members]
     stream = await context.compute_threads.run(
-        encode_sum, total, layout, exact_names, bits_per_parameter, max_bytes, digests
+        encode_sum, total, layout, exact_names, bits_per_parameter, max_bytes, digests, scaled_names
     )
     return min(memoryview(stream), total, key=len)

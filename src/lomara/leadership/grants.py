@@ -11,6 +11,7 @@ from lomara.core.blobs import get_blob
 from lomara.core.compatibility import (
     accepts_base_scalars,
     accepts_exact_statistics,
+    accepts_slice_scales,
     has_own_head_rules,
 )
 from lomara.core.jobs.composition import combine_specs, list_scalars
@@ -155,6 +156,8 @@ def _create_terms(state: ClusterState, lease: Lease) -> LeaseTerms:
         head_buffer_tensors=find_head_patterns(state, spec, tasks),
         pools_head_work=has_own_head_rules(state),
         has_exact_statistics=accepts_exact_statistics(state),
+        has_slice_scales=accepts_slice_scales(state) and spec.encoding in ("int8", "quantized"),
+        is_dithered=lease.is_native_forced,
     )
 
 

@@ -295,6 +295,9 @@ class Grant(Message, tag="grant"):
     gpus: int = 0
     head_buffer_tensors: HeadPatterns | None = None
     has_exact_statistics: bool = False  # An `int8` update should send them exact.
+    # A `quantized` update may have scaled chunks, and an `int8` one bfloat16 tensors.
+    has_slice_scales: bool = False
+    is_dithered: bool = False  # A `native` update should hide the spacing of narrow floats.
 
     @property
     def resources(self) -> Resources:

@@ -15,9 +15,14 @@ MAX_GATEWAY_WORKER_COUNT = 64
 MIN_ROUNDED_SUM_SIZE = 8
 
 
+def needs_dithered_update(encoding: Encoding, min_sum_size: int) -> bool:
+    """Whether the sum is exact and small, so that any update of few bits a value would show."""
+    return encoding != "quantized" and 1 < min_sum_size < MIN_ROUNDED_SUM_SIZE
+
+
 def needs_native_update(encoding: Encoding, min_sum_size: int) -> bool:
     """Whether a sum of min_sum_size updates in `encoding` could be separated into them again."""
-    return encoding in RESIDUAL_ENCODINGS and 1 < min_sum_size < MIN_ROUNDED_SUM_SIZE
+    return encoding in RESIDUAL_ENCODINGS and needs_dithered_update(encoding, min_sum_size)
 
 
 def format_gateway_address(site: str, address: str) -> str:

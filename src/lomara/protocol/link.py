@@ -402,6 +402,8 @@ class LeaseTerms(Record):
     head_buffer_tensors: HeadPatterns | None = None
     pools_head_work: bool = False  # Every node accepts SumMember.member_work_fractions.
     has_exact_statistics: bool = False  # Every worker accepts exact tensors in an `int8` update.
+    has_slice_scales: bool = False  # As in Grant.
+    is_dithered: bool = False  # As in Grant.
 
 
 class LeaseOrder(Record):

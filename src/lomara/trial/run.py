@@ -187,6 +187,7 @@ class Trial:
             ticket="",
             buffer_tensors=model.optimizer.buffer_tensors,
             has_exact_statistics=True,
+            has_slice_scales=True,
             privacy=spec.privacy,
             tensor_orders=list_tensor_orders([spec]),
             quantization=model.quantization if train else None,

@@ -318,6 +318,8 @@ class TrainerWork:
             buffer_tensors=grant.buffer_tensors,
             head_buffer_tensors=grant.head_buffer_tensors,
             has_exact_statistics=grant.has_exact_statistics,
+            has_slice_scales=grant.has_slice_scales,
+            is_dithered=grant.is_dithered,
             frozen_path=None if self._frozen_path is None else str(self._frozen_path),
         )
 
@@ -329,8 +331,20 @@ class TrainerWork:
             exact_names = list_statistic_names(
                 model_layout.tensors, grant.members, grant.buffer_tensors, grant.head_buffer_tensors
             )
-        layout = get_update_layout(model_layout, grant.encoding, frozenset(exact_names))
-        content = map_file(self._files.directory / UPDATE_FILE_NAME)
+        content, bfloat16_names = map_file(self._files.directory / UPDATE_FILE_NAME), []
+        if grant.encoding == "int8" and grant.has_slice_scales:
+            try:
+                entries = parse_layout(content).tensors
+            except LomaraError as error:
+                raise WorkError("invalid_tensors") from error
+            bfloat16_names = [name for name, entry in entries.items() if entry.dtype == "BF16"]
+        layout = get_update_layout(
+            model_layout,
+            grant.encoding,
+            frozenset(exact_names),
+            frozenset(bfloat16_names),
+            grant.is_dithered,
+        )
         if len(content) != layout.size or content[: len(layout.header)] != layout.header:
             raise WorkError("invalid_tensors")
 

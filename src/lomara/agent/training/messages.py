@@ -51,6 +51,8 @@ class WorkRequest(Struct, kw_only=True):
     work_bounds: WorkBounds | None = None  # None: the update is not normalized for its work.
     head_buffer_tensors: HeadPatterns | None = None
     has_exact_statistics: bool = False
+    has_slice_scales: bool = False
+    is_dithered: bool = False
 
 
 class UpdateSummary(Struct):

@@ -50,6 +50,7 @@ def write_update(
             statistic_names,
             allows_strides=allows_strides,
             work_fraction=work_fraction,
+            has_slice_scales=request.has_slice_scales,
         )
         with path.open("wb") as file:
             bits = quantization.compute_bits(sample_count)
@@ -85,6 +86,8 @@ def _write_dense_update(
         statistic_names,
         work_fraction=work_fraction,
         has_exact_statistics=request.has_exact_statistics,
+        has_slice_scales=request.has_slice_scales,
+        is_dithered=request.is_dithered,
         allocate_update=partial(_create_mapped_file, directory / UPDATE_FILE_NAME),
         allocate_residual=partial(_create_mapped_file, residual_path),
     )

@@ -29,7 +29,7 @@ from lomara.core.updates.limits import record_empty_box, record_failed_lease, re
 from lomara.protocol.box import Receipt, Rejection, Release
 from lomara.protocol.eligibility import is_job_offered
 from lomara.protocol.errors import ErrorCode, LomaraError
-from lomara.protocol.gateways import needs_native_update
+from lomara.protocol.gateways import needs_dithered_update
 from lomara.protocol.link import DisconnectBox, RevokeLease
 from lomara.protocol.values import create_lease_id
 
@@ -149,11 +149,13 @@ def create_lease(state: ClusterState, box: Box, job: Job, grant: GrantLease) -> 
     min_sum_size = state.gateway_sites.get(box.site, 1)
     if (
         train
-        and needs_native_update(job.spec.encoding, min_sum_size)
+        and needs_dithered_update(job.spec.encoding, min_sum_size)
         and forces_native_updates(state)
     ):
         lease.is_native_forced = True
-        lease.upload_bytes = max(job.upload_bytes, job.download_bytes)
+        info = state.tasks[tasks[0]].info
+        float32_bytes = 4 * info.parameter_count * job.upload_bytes // info.update_bytes
+        lease.upload_bytes = max(job.upload_bytes, job.download_bytes, float32_bytes)
     lease.record_indexes = tuple([record_lease(state, state.tasks[x], box.site) for x in tasks])
     box.next_sequence += 1
     box.leases[lease.id] = lease

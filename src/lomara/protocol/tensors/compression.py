@@ -22,6 +22,10 @@ _PARAMETERS = zstandard.ZstdCompressionParameters(
     min_match=7,
     write_content_size=True,
 )
+# For data that repeats whole rows. With few distinct bytes, a lower level can miss that period.
+_PATTERN_PARAMETERS = zstandard.ZstdCompressionParameters.from_level(
+    13, source_size=1 << 18, format=_FORMAT, window_log=18, write_content_size=True
+)
 
 
 class _Contexts(threading.local):
@@ -29,6 +33,7 @@ class _Contexts(threading.local):
 
     def __init__(self) -> None:
         self.compressor = zstandard.ZstdCompressor(compression_params=_PARAMETERS)
+        self.pattern_compressor = zstandard.ZstdCompressor(compression_params=_PATTERN_PARAMETERS)
         self.decompressor = zstandard.ZstdDecompressor(
             max_window_size=MAX_WINDOW_BYTES, format=_FORMAT
         )
@@ -56,6 +61,11 @@ def compress_sections(sections: Sequence[bytes], min_size: int = 0) -> bytes:
     header_size = zstandard.frame_header_size(magic + frame) - len(magic)
     padding = _EMPTY_BLOCK * -((len(frame) - min_size) // len(_EMPTY_BLOCK))
     return frame[:header_size] + padding + frame[header_size:]
+
+
+def compress_pattern(data: bytes) -> bytes:
+    """Return one frame of `data`, which is not empty, with its repetitions as matches."""
+    return _contexts.pattern_compressor.compress(data)
 
 
 def decompress_frame(frame: memoryview, max_size: int) -> bytes:

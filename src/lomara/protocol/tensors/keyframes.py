@@ -30,8 +30,13 @@ from lomara.protocol.tensors.patches import (
 MIN_ROUNDED_SIZE = 4096  # In elements. Smaller tensors are exact.
 _LEVELS_PER_MEDIAN = 16  # The median magnitude is 16 to 32 steps.
 _MAX_SAMPLE_SIZE = 1 << 14
+_RUN_SIGNIFICANCE_BITS = 14  # Random signs then give a run in about one of 1,000 tensors.
+_MAX_RUN_LENGTH = 4096
 _MIN_SLICE_SIZE = 8  # Fewer values can all be small by chance.
 _MAX_STACK_SIZE = 16  # An axis of up to this extent may stack unrelated vectors.
+_MAX_RECORD_SIZE = 256  # A column of rows of up to this length is a strided run.
+# Of a matrix. Filters with one sign take up to half as much of a trained ResNet's tensors.
+_MIN_RUN_FRACTION = 1 / 8
 
 
 def choose_keyframe_steps(model: Buffer, exact_names: Collection[str]) -> dict[str, float]:
@@ -59,6 +64,7 @@ def _choose_step(values: Array, entry: TensorEntry) -> float:
         return 0.0
     if low < 0 < high:
         smallest = _measure_smallest_slice(values.reshape(entry.shape))
+        smallest = min(smallest, _measure_smallest_in_runs(values, entry.shape))
     else:  # A network may divide by such values, so each keeps its relative precision.
         smallest = _find_smallest_magnitude(values)
     if smallest >= 1 and np.array_equal(sample, np.rint(sample)):  # Indices or counts.
@@ -98,6 +104,63 @@ def _measure_smallest_slice(tensor: Array) -> float:
                 for index in np.flatnonzero((lows >= 0) | (highs <= 0)):
                     smallest = min(smallest, _find_smallest_magnitude(slices[:, index].ravel()))
     return smallest
+
+
+def _measure_smallest_in_runs(values: Array, shape: Sequence[int]) -> float:
+    """Return the least magnitude in any strided run of one sign that is too long for chance.
+
+    Deviations form one, whether they are concatenated or interleaved with means.
+    """
+    row_lengths = (math.prod(shape[axis:]) for axis in range(1, len(shape)))
+    strides = {*range(1, _MAX_STACK_SIZE + 1), *(x for x in row_lengths if x <= _MAX_RECORD_SIZE)}
+    min_length = values.size.bit_length() + _RUN_SIGNIFICANCE_BITS
+    starts = range(0, values.size, CHUNK_SIZE)
+    smallest, member_count = math.inf, 0
+    for has_sign, has_opposite_sign in (np.greater, np.less), (np.less, np.greater):
+        count = sum(
+            np.count_nonzero(has_opposite_sign(values[x : x + CHUNK_SIZE], 0)) for x in starts
+        )
+        # The rarer the opposite sign is, the longer are the runs that chance gives.
+        length = math.ceil(min_length / -math.log2(1 - count / values.size))
+        length = min(max(length, min_length), _MAX_RUN_LENGTH)
+        for start in starts:
+            block = values[start : start + CHUNK_SIZE + length * max(strides)]
+            signed, members = _pack_flags(has_sign(block, 0)), 0
+            for stride in strides:
+                if _find_run_starts(signed, stride, min_length):  # Zeros only continue a run.
+                    allowed = _pack_flags(~has_opposite_sign(block, 0))
+                    members |= _extend_runs(
+                        _find_run_starts(allowed, stride, length), stride, length
+                    )
+            if members:
+                packed = np.frombuffer(members.to_bytes(-(-block.size // 8), "little"), np.uint8)
+                is_member = np.unpackbits(packed, count=block.size, bitorder="little").view(bool)
+                smallest = min(smallest, _find_smallest_magnitude(block[is_member]))
+                member_count += int(np.count_nonzero(is_member[:CHUNK_SIZE]))
+    is_vector = max(shape) == values.size
+    return smallest if is_vector or member_count >= _MIN_RUN_FRACTION * values.size else math.inf
+
+
+def _pack_flags(flags: Array) -> int:
+    return int.from_bytes(np.packbits(flags, bitorder="little").tobytes(), "little")
+
+
+def _list_doubling_shifts(length: int) -> list[int]:
+    """Return the offsets by which copies of a run of 1 grow it to `length`."""
+    return [min(2**x, length - 2**x) for x in range((length - 1).bit_length())]
+
+
+def _find_run_starts(flags: int, stride: int, length: int) -> int:
+    """Return the bits of `flags` at which `length` set bits start, `stride` apart."""
+    for shift in _list_doubling_shifts(length):
+        flags &= flags >> shift * stride
+    return flags
+
+
+def _extend_runs(starts: int, stride: int, length: int) -> int:
+    for shift in _list_doubling_shifts(length):
+        starts |= starts << shift * stride
+    return starts
 
 
 def _compute_levels(values: Array, step: float, dtype: str) -> Array:

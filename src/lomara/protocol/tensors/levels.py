@@ -21,6 +21,7 @@ from lomara.protocol.tensors.compression import (
 from lomara.protocol.tensors.dtypes import Array
 from lomara.protocol.tensors.layout import Buffer
 from lomara.protocol.tensors.norms import BLOCK_SIZE
+from lomara.protocol.tensors.slice_scales import compute_powers_of_two
 
 CHUNK_SIZE = BLOCK_SIZE  # The most levels in one call.
 MAX_LEVEL = 32767
@@ -69,6 +70,14 @@ class Levels(NamedTuple):
             target += self.dense * scale
         elif self.indices.size:
             np.add.at(target, self.indices, self.values * scale)
+
+    def apply_exponents(self, exponents: Array) -> None:
+        """Divide each level by 2 ** its exponent, in place."""
+        if self.dense is not None:
+            np.multiply(self.dense, compute_powers_of_two(exponents, -1), out=self.dense)
+        else:
+            factors = compute_powers_of_two(exponents[self.indices], -1)
+            np.multiply(self.values, factors, out=self.values)
 
     def to_array(self) -> Array:
         if self.dense is not None:

@@ -6,7 +6,7 @@ tensors, in the order of the model's sum. Each is either exact or rounded.
 
 import math
 import struct
-from bisect import bisect_left
+from bisect import bisect_left, bisect_right
 from collections.abc import Iterator
 from functools import lru_cache
 from typing import Any, NamedTuple
@@ -33,6 +33,7 @@ from lomara.protocol.tensors.levels import (
 )
 from lomara.protocol.tensors.naming import find_head_tasks
 from lomara.protocol.tensors.norms import sum_block_squares
+from lomara.protocol.tensors.slice_scales import MAX_EXPONENT
 
 # No safetensors file starts with it, since its header would be too long.
 MAGIC = b"LOMARAQ1"
@@ -41,6 +42,8 @@ CHUNK_HEADER = struct.Struct("<IB")  # The number of values, and the kind.
 ROUNDED_KIND = 0
 # The fields after CHUNK_HEADER: the stride, the index of the first sample, and the scale.
 ROUNDED_HEADER = struct.Struct("<BBf")
+# A rounded chunk with an EXACT_HEADER and one exponent for each level before its levels.
+SCALED_KIND = 7
 EXACT_KINDS = {"I8": 1, "I16": 2, "I32": 3, "I64": 4, "F32": 5, "F64": 6}
 EXACT_HEADER = struct.Struct("<I")  # The size of the compressed frame that follows.
 _EXACT_DTYPES = {kind: name for name, kind in EXACT_KINDS.items()}
@@ -67,6 +70,7 @@ class Chunk(NamedTuple):
     scale: float = 0.0
     first_index: int = 0
     stride: int = 1
+    is_scaled: bool = False  # Its `levels` are already divided by 2 ** their exponents.
 
     @property
     def sum_offset(self) -> int:
@@ -144,9 +148,9 @@ def find_tensor_name(model_layout: Layout, chunk: Chunk, index: int = 0) -> str:
     return name
 
 
-def list_exact_tensors(stream: Buffer, model_layout: Layout) -> set[str]:
-    """Return the tensors that start in an exact chunk."""
-    names, starts = set[str](), {}
+def list_special_tensors(stream: Buffer, model_layout: Layout) -> tuple[set[str], set[str]]:
+    """Return the tensors that start in an exact chunk, and those that overlap a scaled one."""
+    exact_names, scaled_names, starts = set[str](), set[str](), {}
     for segment in list_segments(model_layout):
         offset = segment.sum_offset
         for name in segment.names:
@@ -154,12 +158,13 @@ def list_exact_tensors(stream: Buffer, model_layout: Layout) -> set[str]:
             offset += count_components(model_layout, name) * segment.sum_dtype.itemsize
     all_names, offsets = list(starts), list(starts.values())
     for chunk in read_chunks(stream, model_layout, decodes_levels=False):
+        end = chunk.sum_offset + chunk.length * chunk.segment.sum_dtype.itemsize
+        end_index = bisect_left(offsets, end)
         if chunk.exact is not None:
-            end = chunk.sum_offset + chunk.length * chunk.segment.sum_dtype.itemsize
-            names |= set(
-                all_names[bisect_left(offsets, chunk.sum_offset) : bisect_left(offsets, end)]
-            )
-    return names
+            exact_names.update(all_names[bisect_left(offsets, chunk.sum_offset) : end_index])
+        elif chunk.is_scaled:
+            scaled_names.update(all_names[bisect_right(offsets, chunk.sum_offset) - 1 : end_index])
+    return exact_names, scaled_names
 
 
 def read_declared_norm(stream: Buffer) -> float:
@@ -217,22 +222,35 @@ def _read_chunk(
     if not 0 < length <= max_length:
         raise create_stream_error(f"a chunk has {length} values; expected 1 to {max_length}")
     end = offset + CHUNK_HEADER.size
-    if kind == ROUNDED_KIND and not segment.is_integer:
+    if kind in (ROUNDED_KIND, SCALED_KIND) and not segment.is_integer:
         stride, first, scale = ROUNDED_HEADER.unpack(slice_stream(stream, end, ROUNDED_HEADER.size))
         if first >= stride or not 0 <= scale < math.inf:
             raise create_stream_error("a chunk's stride, first index or scale is out of range")
-        if not decodes_levels:
-            end = skip_levels(stream, end + ROUNDED_HEADER.size)
-            return Chunk(segment, start, length, offset, None), end
-        sample_count = len(range(first, length, stride))
-        levels, end = read_levels(stream, end + ROUNDED_HEADER.size, sample_count, scratch)
-        return Chunk(segment, start, length, offset, None, levels, scale, first, stride), end
+        end, sample_count = end + ROUNDED_HEADER.size, len(range(first, length, stride))
+        if is_scaled := kind == SCALED_KIND:
+            exponents, end = _read_frame(stream, end, sample_count, "U8")
+            if exponents.max() > MAX_EXPONENT:
+                raise create_stream_error(f"a chunk has an exponent over {MAX_EXPONENT}")
+        if decodes_levels:
+            levels, end = read_levels(stream, end, sample_count, scratch)
+            if is_scaled:
+                levels.apply_exponents(exponents)
+        else:
+            levels, end = None, skip_levels(stream, end)
+        chunk = Chunk(segment, start, length, offset, None, levels, scale, first, stride, is_scaled)
+        return chunk, end
     name = _EXACT_DTYPES.get(kind)
     if name is None or not (segment.is_integer or DTYPES[name] == segment.sum_dtype):
         raise create_stream_error(f"a chunk has {kind=}, which its tensors do not allow")
-    (body_size,) = EXACT_HEADER.unpack(slice_stream(stream, end, EXACT_HEADER.size))
-    end, size = end + EXACT_HEADER.size, length * ITEM_SIZES[name]
+    values, end = _read_frame(stream, end, length, name)
+    return Chunk(segment, start, length, offset, values), end
+
+
+def _read_frame(stream: Buffer, offset: int, length: int, dtype: str) -> tuple[Array, int]:
+    """Return the `length` values after the EXACT_HEADER at `offset`, and the offset after them."""
+    (body_size,) = EXACT_HEADER.unpack(slice_stream(stream, offset, EXACT_HEADER.size))
+    end, size = offset + EXACT_HEADER.size, length * ITEM_SIZES[dtype]
     data = decompress_frame(slice_stream(stream, end, body_size), size)
     if len(data) != size:
-        raise create_stream_error(f"an exact chunk has {len(data)} bytes; expected {size}")
-    return Chunk(segment, start, length, offset, np.frombuffer(data, DTYPES[name])), end + body_size
+        raise create_stream_error(f"a chunk has {len(data)} bytes; expected {size}")
+    return np.frombuffer(data, DTYPES[dtype]), end + body_size

@@ -41,6 +41,9 @@ class ChunkStatistics(NamedTuple):
     importance: float  # The factor of its relative variance in the total.
     unit: float  # The largest power of 2 that is no larger than its largest magnitude.
     histogram: Array  # Of the magnitudes below 2 * unit, in _BIN_COUNT bins.
+    # Two more, in which each value counts with the square and the fourth power of the factor that
+    # decoding applies to it. None: every factor is 1.
+    weighted_histograms: tuple[Array, Array] | None = None
 
 
 class ChunkPlan(NamedTuple):
@@ -48,17 +51,28 @@ class ChunkPlan(NamedTuple):
     step: float
 
 
-def measure_chunk(values: Array, row_length: int, importance: float) -> ChunkStatistics:
-    """`values` are finite float32 numbers."""
+def measure_chunk(
+    values: Array, row_length: int, importance: float, factors: Array | None = None
+) -> ChunkStatistics:
+    """`values` are finite float32 numbers, which decoding multiplies by `factors`."""
     bins = (values.view(np.uint32) << 1) >> (_BIN_SHIFT + 1)
-    counts = np.bincount(bins, minlength=_BINS_PER_OCTAVE)
+    histogram, unit = _create_histogram(bins)
+    weighted = None
+    if factors is not None:
+        squares = np.square(factors, dtype=np.float64)
+        weighted = _create_histogram(bins, squares)[0], _create_histogram(bins, squares**2)[0]
+    return ChunkStatistics(values.size, row_length, importance, unit, histogram, weighted)
+
+
+def _create_histogram(bins: Array, weights: Array | None = None) -> tuple[Array, float]:
+    """Return the `histogram` and the `unit` of ChunkStatistics."""
+    counts = np.bincount(bins, weights, minlength=_BINS_PER_OCTAVE)
     counts[:_BINS_PER_OCTAVE] = 0  # Zeros and subnormal values.
     exponent = (counts.size - 1) // _BINS_PER_OCTAVE
     end = _BIN_COUNT + (exponent + 1) * _BINS_PER_OCTAVE
-    padded = np.zeros(end, np.float32)
+    padded = np.zeros(end, np.float32 if weights is None else np.float64)
     padded[_BIN_COUNT : _BIN_COUNT + counts.size] = counts
-    histogram = padded[end - _BIN_COUNT :].copy()
-    return ChunkStatistics(values.size, row_length, importance, 2.0 ** (exponent - 127), histogram)
+    return padded[end - _BIN_COUNT :].copy(), 2.0 ** (exponent - 127)
 
 
 class _BinTables(NamedTuple):
@@ -66,6 +80,9 @@ class _BinTables(NamedTuple):
 
     squares: Array  # [bin]
     variances: Array  # [bin, step]
+    # [bin, step]: the squared mean and the variance of a rounded value's square.
+    squared_energies: Array
+    energy_variances: Array
     class_odds: Array  # [bin, step * class]: the probability of each class of nonzero level.
     class_bits: Array  # [class]: those of the sign and of the level within its class.
 
@@ -81,6 +98,8 @@ def _create_bin_tables() -> _BinTables:
     # Such a fine step can divide all of a bin's points, which would then show no variance.
     bin_widths = 2.0 ** (octaves - octaves[-1])[:, None] / _BINS_PER_OCTAVE
     variances = np.where(bin_widths > 2 * _STEPS, _STEPS**2 / 6, variances)
+    energies = (lower**2 + odds * (2 * lower + 1)) * _STEPS**2
+    energy_variances = odds * (1 - odds) * (2 * lower + 1) ** 2 * _STEPS**4
     class_odds = np.zeros((_BIN_COUNT, _STEPS.size, _CLASS_COUNT + 1))
     bins, _, steps = np.indices(lower.shape)
     for levels, level_odds in ((lower, 1 - odds), (lower + 1, odds)):
@@ -90,7 +109,14 @@ def _create_bin_tables() -> _BinTables:
     class_octaves = np.arange(1, _CLASS_COUNT + 1) - _MAX_EXACT_LEVEL
     class_bits = 1 + np.where(class_octaves < 0, 0, class_octaves + math.log2(_MAX_EXACT_LEVEL))
     nonzero_odds = class_odds[:, :, 1:].reshape(_BIN_COUNT, -1)
-    return _BinTables((magnitudes**2).mean(axis=1), variances, nonzero_odds, class_bits)
+    return _BinTables(
+        (magnitudes**2).mean(axis=1),
+        variances,
+        (energies**2).mean(axis=1),
+        energy_variances.mean(axis=1),
+        nonzero_odds,
+        class_bits,
+    )
 
 
 def _estimate_bits(chunk: ChunkStatistics) -> Array:
@@ -157,8 +183,39 @@ def _compute_variance_factors(histograms: Array, importances: Array, units: Arra
     return factors
 
 
+def _compute_max_strides(chunks: Sequence[ChunkStatistics], max_noise_factor: float) -> Array:
+    """Return the largest stride, by chunk and step, whose draws stay within max_noise_factor.
+
+    It is 0 if the step is too coarse at any stride.
+    """
+    tables = _create_bin_tables()
+    pairs = [chunk.weighted_histograms or (chunk.histogram,) * 2 for chunk in chunks]
+    histograms: Array = np.array(pairs).reshape(-1, 2, _BIN_COUNT)
+    second_powers, fourth_powers = histograms[:, 0], histograms[:, 1]
+    squares = second_powers @ tables.squares[:, None]
+    energies = squares + second_powers @ tables.variances
+    squared_energies = fourth_powers @ tables.squared_energies
+    energy_variances = fourth_powers @ tables.energy_variances
+    # The bound holds this many standard deviations above the expected square of the norm. For a
+    # single value, sqrt(max_noise_factor) of them exclude every larger draw.
+    deviation_count = max(4, 1.5 * math.sqrt(max_noise_factor))
+    max_strides = np.zeros(energies.shape)
+    for bit in reversed(range(MAX_STRIDE.bit_length())):
+        strides = max_strides + 2**bit
+        deviations = np.sqrt((strides - 1) * squared_energies + strides * energy_variances)
+        bounds = strides * (energies + deviation_count * deviations)
+        max_strides = np.where(bounds <= max_noise_factor**2 * squares, strides, max_strides)
+    return max_strides
+
+
 class RateAllocator:
-    def __init__(self, chunks: Sequence[ChunkStatistics], max_stride: int = MAX_STRIDE) -> None:
+    def __init__(
+        self,
+        chunks: Sequence[ChunkStatistics],
+        max_stride: int = MAX_STRIDE,
+        max_noise_factor: float | None = None,
+    ) -> None:
+        """With max_noise_factor, no plan is likely to multiply its chunk's norm by more."""
         tables = _create_bin_tables()
         histograms = np.array([chunk.histogram for chunk in chunks]).reshape(-1, _BIN_COUNT)
         self._units = np.array([chunk.unit for chunk in chunks])
@@ -172,6 +229,14 @@ class RateAllocator:
         self._nearest_strides = np.array(nearest, np.uint8).reshape(-1, MAX_STRIDE + 1)
         # A stride that leaves few samples would make the update's norm erratic.
         self._max_strides = np.array([x.length // 16 for x in chunks]).clip(1, max_stride)[:, None]
+        if max_noise_factor is not None:
+            limits = _compute_max_strides(chunks, max_noise_factor)
+            candidates = np.arange(MAX_STRIDE + 1)
+            # Each limit falls to an allowed stride, so the nearest one to a lower value is no more.
+            allowed = np.where(self._nearest_strides == candidates, candidates, 0)
+            indices = np.minimum(limits, self._max_strides).astype(np.intp)
+            self._max_strides = np.take_along_axis(np.maximum.accumulate(allowed, 1), indices, 1)
+        self._has_norm_bound = max_noise_factor is not None
 
     def plan_chunks(self, bit_count: float) -> list[ChunkPlan]:
         """Return the plans with the least variance that are expected to take bit_count."""
@@ -217,4 +282,6 @@ class RateAllocator:
 
     def _compute_costs(self, strides: Array) -> _Costs:
         variances = (strides - 1) * self._squares + strides * self._variances
+        if self._has_norm_bound:
+            variances[strides > self._max_strides] = math.inf
         return _Costs(strides, self._bits / strides, variances)

@@ -2,19 +2,21 @@
 
 With the int8 encoding, the float32 tensor SCALES_TENSOR holds one scale for each group of
 QUANTIZATION_GROUP_SIZE consecutive elements of each quantized tensor, in order of tensor name.
-A tensor may instead be exact, in its sum's dtype. Its scales are then unused.
+A tensor may instead be exact, in its sum's dtype, or bfloat16. Its scales are then unused.
 """
 
 from collections.abc import Callable, Container, Mapping
-from functools import lru_cache
+from functools import lru_cache, partial
 from typing import NamedTuple
 
 import numpy as np
 
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.tasks import Encoding
+from lomara.protocol.tensors.digests import compute_digest
 from lomara.protocol.tensors.dtypes import (
     DTYPES,
+    ITEM_SIZES,
     Array,
     get_delta_dtype,
     get_sum_dtype,
@@ -36,10 +38,12 @@ from lomara.protocol.tensors.layout import (
     view_tensors,
 )
 from lomara.protocol.tensors.norms import BLOCK_SIZE
+from lomara.protocol.tensors.slice_scales import SliceScales, find_slice_scales
 
 SCALES_TENSOR = "__scales__"
 QUANTIZATION_GROUP_SIZE = 1024
 _INT8_LIMIT = 127
+_MIN_BFLOAT16_EXPONENT = 5  # A slice with this exponent would have under 4 int8 levels.
 
 
 class EncodedUpdate(NamedTuple):
@@ -64,20 +68,30 @@ def get_scale_ranges(model_layout: Layout) -> dict[str, range]:
 
 @lru_cache(maxsize=LAYOUT_CACHE_SIZE)
 def get_update_layout(
-    model_layout: Layout, encoding: Encoding, exact_names: frozenset[str] = frozenset()
+    model_layout: Layout,
+    encoding: Encoding,
+    exact_names: frozenset[str] = frozenset(),
+    bfloat16_names: frozenset[str] = frozenset(),
+    is_dithered: bool = False,
 ) -> Layout:
     """Return the layout that encode_update writes. Its size is the update's size on the wire.
 
-    With the int8 encoding, the tensors in exact_names are not quantized.
+    With the int8 encoding, the tensors in exact_names and bfloat16_names are not quantized.
+    A dithered `native` update has float32 deltas for all narrower floats.
     """
     types = {
         name: TensorType(get_delta_dtype(entry.dtype, encoding), entry.shape)
         for name, entry in model_layout.tensors.items()
     }
+    if encoding == "native" and is_dithered:
+        for name, entry in model_layout.tensors.items():
+            if _is_narrow_float(entry.dtype):
+                types[name] = TensorType("F32", entry.shape)
     if encoding == "int8":
-        for name in exact_names & get_scale_ranges(model_layout).keys():
+        for name in (exact_names | bfloat16_names) & get_scale_ranges(model_layout).keys():
             entry = model_layout.tensors[name]
-            types[name] = TensorType(get_sum_dtype(entry.dtype), entry.shape)
+            dtype = get_sum_dtype(entry.dtype) if name in exact_names else "BF16"
+            types[name] = TensorType(dtype, entry.shape)
         scale_count = sum(map(len, get_scale_ranges(model_layout).values()))
         types[SCALES_TENSOR] = TensorType("F32", (scale_count,))
     return create_layout(types)
@@ -101,6 +115,8 @@ def encode_update(
     *,
     work_fraction: float = 1.0,
     has_exact_statistics: bool = False,
+    has_slice_scales: bool = False,
+    is_dithered: bool = False,
     allocate_update: Callable[[int], memoryview] = allocate_buffer,
     allocate_residual: Callable[[int], memoryview] = allocate_buffer,
 ) -> EncodedUpdate:
@@ -111,13 +127,21 @@ def encode_update(
     Besides what it allocates for the two safetensors files, it needs only a few MB.
     The delta of each tensor but the integers and the statistics is divided by work_fraction.
     Without has_exact_statistics, int8 loses the statistics of a tensor's smallest channels.
+    With has_slice_scales, int8 sends a tensor with very small slices as bfloat16.
+    With is_dithered, a `native` update has the noise of _create_dither.
     """
     if encoding == "quantized":
         raise ValueError("encoding 'quantized' needs create_update_quantizer")
     model_layout = parse_layout(model)
     check_trained_tensors(model_layout, trained)
     exact_names = (x for x in model_layout.tensors if has_exact_statistics and x in statistic_names)
-    layout = get_update_layout(model_layout, encoding, frozenset(exact_names))
+    bfloat16_names = []
+    if has_slice_scales and encoding == "int8":
+        slice_scales = find_update_scales(model, trained, statistic_names).items()
+        bfloat16_names = [x for x, y in slice_scales if y.max_exponent >= _MIN_BFLOAT16_EXPONENT]
+    layout = get_update_layout(
+        model_layout, encoding, frozenset(exact_names), frozenset(bfloat16_names), is_dithered
+    )
     output = allocate_file(layout, allocate_update)
     residual_types = {
         name: TensorType(get_sum_dtype(entry.dtype), (entry.element_count,))
@@ -145,6 +169,8 @@ def encode_update(
             with np.errstate(all="ignore"):
                 divisor = 1.0 if name in statistic_names else work_fraction
                 delta = compute_delta(trained[name], base, entry.dtype, elements, divisor)
+                if is_dithered and encoding == "native" and _is_narrow_float(entry.dtype):
+                    delta += _create_dither(trained[name], entry.dtype, elements, delta) / divisor
                 if carried is not None:
                     delta += carried.reshape(-1)[elements]
                 decoded = _encode_block(delta, encoded_tensors[name][elements], scales)
@@ -157,8 +183,49 @@ def encode_update(
     return EncodedUpdate(output, next_residual)
 
 
+def find_update_scales(
+    model: Buffer, trained: Mapping[str, Array], statistic_names: Container[str]
+) -> dict[str, SliceScales]:
+    """Return those of each rounded tensor that has small slices."""
+    found = {}
+    for name, entry in parse_layout(model).tensors.items():
+        if _is_real_float(entry.dtype) and name not in statistic_names:
+            base = view_tensor(model, entry)
+            read_change = partial(compute_delta, trained[name], base, entry.dtype)
+            if scales := find_slice_scales(entry.shape, read_change, partial(_read_elements, base)):
+                found[name] = scales
+    return found
+
+
 def _is_real_float(dtype: str) -> bool:
     return not is_integer(dtype) and dtype != "C64"
+
+
+def _is_narrow_float(dtype: str) -> bool:
+    return _is_real_float(dtype) and ITEM_SIZES[dtype] < 4
+
+
+def _create_dither(trained: Array, dtype: str, elements: slice, delta: Array) -> Array:
+    """Return uniform noise of one spacing of `dtype` for each changed value that `dtype` holds.
+
+    Such a delta is a few spacings, so an exact sum with unequal weights would show each of them.
+    Equal deltas get equal noise, so the mean of repeated sums shows no more than one.
+    """
+    import ml_dtypes  # As in dtypes.py, only for a model that may need it.
+
+    values = _read_elements(trained, elements)
+    limits = ml_dtypes.finfo(DTYPES[dtype])  # type: ignore[no-untyped-call]
+    is_on_grid = values.astype(DTYPES[dtype]) == values
+    magnitudes = np.maximum(np.abs(values.astype(np.float32)), np.float32(limits.smallest_normal))
+    spacings = np.ldexp(np.float32(limits.eps) / 2, np.frexp(magnitudes)[1])
+    generator = np.random.default_rng(int(compute_digest(delta.view(np.uint8).data), 16))
+    noise = spacings * (generator.random(delta.size, np.float32) - np.float32(0.5))
+    return np.where(is_on_grid & (delta != 0), noise, np.float32(0))
+
+
+def _read_elements(tensor: Array, elements: slice | Array) -> Array:
+    values: Array = (tensor.reshape(-1) if tensor.flags.c_contiguous else tensor.flat)[elements]
+    return values
 
 
 def _encode_block(delta: Array, encoded: Array, scales: Array | None) -> Array:
@@ -192,15 +259,14 @@ def _is_compatible(dtype: str, entry: TensorEntry) -> bool:
 
 
 def compute_delta(
-    trained: Array, base: Array, dtype: str, elements: slice, divisor: float = 1.0
+    trained: Array, base: Array, dtype: str, elements: slice | Array, divisor: float = 1.0
 ) -> Array:
     """Return these elements of the flat difference, without a copy of the others.
 
     `divisor` does not apply to integers.
     """
     work_dtype = DTYPES["I64" if is_integer(dtype) else get_sum_dtype(dtype)]
-    values = trained.reshape(-1) if trained.flags.c_contiguous else trained.flat
-    delta: Array = values[elements].astype(work_dtype)
+    delta: Array = _read_elements(trained, elements).astype(work_dtype)
     delta -= base.reshape(-1)[elements].astype(work_dtype, copy=False)
     if divisor != 1 and not is_integer(dtype):
         delta /= divisor
