@@ -5,12 +5,13 @@ from types import SimpleNamespace
 import pytest
 from support.routed_fleet import create_state
 
-from lomara.core.state import Round
+from lomara.core.state import Round, Sum
 from lomara.leadership import compaction
 from lomara.protocol.link import RoundInputs, SumInput
 from lomara.protocol.values import Blob
 
 MODEL_BYTES = 200 * 10**6
+UPDATE_BYTES = 1_400_000
 ROUND_SECONDS = 300
 
 
@@ -21,10 +22,14 @@ class OpenRound:
         self.state, self.sizes = create_state(3), []
         spec = SimpleNamespace(round_seconds=ROUND_SECONDS, target_updates=target_updates)
         self.job = SimpleNamespace(download_bytes=model_bytes, spec=spec, open_round=Round(1, 0.0))
+        self.update_bytes = UPDATE_BYTES
         self.workers = list(self.state.workers.values())
 
     def is_compaction_due(self):
-        blobs = [Blob("", "", size, ["node0", "node1"]) for size in self.sizes]
+        blobs = [Blob(str(size), "", size, ["node0", "node1"]) for size in self.sizes]
+        self.job.open_round.sums = [
+            Sum(blob.id, 0, 0, 1.0, [], max(1, blob.size // self.update_bytes)) for blob in blobs
+        ]
         sums = [SumInput(blob, index, index + 1, 1.0, []) for index, blob in enumerate(blobs)]
         inputs = RoundInputs("job", 1, [], blobs[0], sums)
         return compaction.is_compaction_due(self.state, self.job, inputs, "node0/0", self.workers)
@@ -50,8 +55,14 @@ def test_compaction_bounds_the_bytes_and_the_number_of_sums(model_bytes, sum_byt
     assert OpenRound(model_bytes).count_sums_until_compaction(sum_bytes) == expected_count
 
 
-def test_round_with_a_target_keeps_only_what_a_successor_decodes_in_time():
-    assert OpenRound(target_updates=100).count_sums_until_compaction(10**7) == 30
+@pytest.mark.parametrize(("update_bytes", "expected_count"), [(10**7, 67), (10**5, 20)])
+def test_round_with_a_target_keeps_what_a_successor_decodes_in_time_or_one_dense_size(
+    update_bytes, expected_count
+):
+    open_round = OpenRound(target_updates=100)
+    open_round.update_bytes = update_bytes
+
+    assert open_round.count_sums_until_compaction(10**7) == expected_count
 
 
 def test_steady_round_copies_few_bytes_and_leaves_a_successor_little_work_after_its_due_time():
@@ -61,10 +72,11 @@ def test_steady_round_copies_few_bytes_and_leaves_a_successor_little_work_after_
         open_round.sizes.append(10**7)
         if open_round.is_compaction_due():
             open_round.sizes, compaction_count = [MODEL_BYTES], compaction_count + 1
-        seconds = sum(open_round.sizes[1:]) / compaction.DECODE_BYTES_PER_SECOND
-        late_seconds.append(open_round.state.time + seconds - ROUND_SECONDS)
+        # A successor adds the stored sums and those still to come, at 20 ms an update.
+        sum_count = len(open_round.sizes) - 1 + 3 * ROUND_SECONDS - step
+        late_seconds.append(step / 3 + sum_count * 7 * 0.02 - ROUND_SECONDS)
 
-    assert compaction_count * MODEL_BYTES < 0.17 * 3 * ROUND_SECONDS * 10**7
+    assert compaction_count * MODEL_BYTES < 0.2 * 3 * ROUND_SECONDS * 10**7
     assert max(late_seconds) < 5
 
 
