@@ -12,6 +12,7 @@ from lomara.gateway.central import choose_workers
 from lomara.leadership.gateways import create_round_deadlines
 from lomara.protocol import link
 from lomara.protocol.box import Release
+from lomara.protocol.placement import rank_workers
 
 
 async def test_large_sums_of_a_job_are_admitted_two_at_a_time_and_one_for_each_site():
@@ -76,6 +77,23 @@ def test_transfers_of_a_job_spread_evenly_over_as_many_workers_as_their_size_pay
     assert len(counts) == expected_count
     assert max(counts.values()) < 1.3 * len(orders) / expected_count
     assert all(len(order) == len(workers) for order in orders)
+
+
+@pytest.mark.parametrize(("node_count", "expected_node_count"), [(2, 2), (3, 2), (6, 1)])
+def test_packed_sums_use_every_worker_of_the_nodes_that_need_no_further_subtotal(
+    node_count, expected_node_count
+):
+    names = [f"node{node}/{index}" for node in range(node_count) for index in range(4)]
+    workers = [link.WorkerInfo(name, name[:-2], "", "", "", 0) for name in names]
+    directory, generator = link.Directory(workers, [], 2, [], [], []), random.Random(0)
+
+    orders = [choose_workers(directory, "job", 10**6, generator, 10**8) for _ in range(200)]
+
+    chosen_names = {order[0].name for order in orders}
+    assert len({name[:-2] for name in chosen_names}) == expected_node_count
+    assert len(chosen_names) == 4 * expected_node_count
+    assert rank_workers("job", names)[0] in chosen_names
+    assert all(sorted(worker.name for worker in order) == names for order in orders)
 
 
 @pytest.mark.parametrize("size", [10**5, 10**8])

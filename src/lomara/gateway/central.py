@@ -7,12 +7,13 @@ import ssl
 from collections.abc import Awaitable, Callable, Sequence
 from typing import TypeVar
 
+from lomara.aggregation.packed_sums import MAX_PACKED_FRACTION
 from lomara.aggregator.tickets import Ticket
 from lomara.protocol.cells import ROOT_CELL
 from lomara.protocol.errors import RETRYABLE_CODES, LomaraError
 from lomara.protocol.gateways import get_cell_protocol_name, get_worker_protocol_name
 from lomara.protocol.link import Directory, SumStored, WorkerInfo
-from lomara.protocol.placement import HANDSHAKE_BYTES, rank_workers
+from lomara.protocol.placement import HANDSHAKE_BYTES, is_reducer_sole_adder, rank_workers
 from lomara.protocol.tensors import create_hasher
 from lomara.protocol.values import Blob
 from lomara.transport.connection import Connection
@@ -41,17 +42,27 @@ def _get_address(worker: WorkerInfo) -> str:
 
 
 def choose_workers(
-    directory: Directory, job: str, size: int, generator: random.Random
+    directory: Directory, job: str, size: int, generator: random.Random, model_size: int = 0
 ) -> list[WorkerInfo]:
     """Return the order in which to try the workers. See journal/gateway-delivery.md.
 
     All gateways transfer a job's model, and its sums, at about the same time. So each draws one
     of as many of the job's top-ranked workers as `size` pays handshakes for.
+
+    To check a packed sum, a worker decodes model_size bytes for each update, so those pay for more
+    workers of the same nodes. A further node would need its own subtotal of the round.
     """
     workers = {worker.name: worker for worker in directory.workers}
     ranked = [workers[name] for name in rank_workers(job, workers)]
-    width = min(len(ranked), math.ceil(size / HANDSHAKE_BYTES))
-    ranked[:width] = generator.sample(ranked[:width], width)
+    nodes = [worker.node for worker in ranked[: math.ceil(size / HANDSHAKE_BYTES)]]
+    if size <= MAX_PACKED_FRACTION * model_size and is_reducer_sole_adder(ranked):
+        # These store each other's copies, so a reducer on any of them has every sum.
+        nodes = list(dict.fromkeys(worker.node for worker in ranked))[: directory.copy_count]
+    drawn = [worker for worker in ranked if worker.node in nodes]
+    del drawn[math.ceil(max(size, model_size) / HANDSHAKE_BYTES) :]
+    generator.shuffle(drawn)
+    drawn_names = {worker.name for worker in drawn}
+    ranked = drawn + [worker for worker in ranked if worker.name not in drawn_names]
     excluded_nodes, draining_nodes = directory.excluded_nodes, directory.draining_nodes
     return sorted(ranked, key=lambda x: (x.node in excluded_nodes, x.node in draining_nodes))
 
@@ -105,10 +116,7 @@ class CentralClient:
             raise LomaraError("unavailable", f"the fetched model has digest {hasher.hexdigest()}")
 
     async def put_sum(self, ticket: Ticket, request: PutSum, total: memoryview) -> SumStored:
-        """Return the signed report, once the sum is fsynced on f+1 nodes. `ticket` is a member's.
-
-        The model's size selects the workers: to check a smaller sum, one decodes its updates.
-        """
+        """Return the signed report, once the sum with `ticket` is fsynced on f+1 nodes."""
 
         async def send_sum(connection: Connection, reply: AnyReply) -> SumStored:
             expect_reply(reply, Continue)
@@ -116,7 +124,9 @@ class CentralClient:
             await connection.send_body(total)
             return expect_reply(await receive_reply(connection), SumAccepted).report
 
-        workers = choose_workers(self._get_directory(), ticket.job, ticket.model.size, self._random)
+        workers = choose_workers(
+            self._get_directory(), ticket.job, request.size, self._random, ticket.model.size
+        )
         return await self._send_request(workers, lambda: request, send_sum)
 
     async def probe_workers(self) -> None:
