@@ -30,6 +30,9 @@ So the second run had no fault, and paused all tasks after 240 s. No run shows t
 | Online slots: without a lease, % | 1.0 | 13.3 | 1.8 | 19.4 | 65.6 | 50.8 |
 | Busiest coordinator's cores: used / stolen | 5.9 / 0.4 | 6.9 / 0.2 | 7.1 / 0.4 | 6.6 / 1.0 | 7.3 / 0.5 | 5.3 / 1.9 |
 
+`lomara verify` found no broken promise, over 5,083,668 leases and 812 recomputed versions in the first run, and 2,521,495 and 400 in the second. **It did not evaluate the shares,** because no task ran for a whole window of 600 s.
+In runs this short, 99% of the downloaded bytes are a box's first model of a task.
+
 **The limit.** In the steady state the fleet is at its own: 1% of the slots' time had no lease. Two copies of those 120 s of updates need 0.45 s of the aggregators' links, 0.05 s of their disks and 0.03 s of their cores,
 and the models' downloads take about a seventh of the links. A commit needs 1 ms, which is the least round trip and one fsync, and a round under 10 ms. The median commit took 40 times that, and the median round 2.6 s.
 So bytes limit nothing here, and the time goes to the CPU for each lease and to waiting for other processes.
