@@ -363,7 +363,7 @@ class ControlService:
         try:
             self._record_message(connection)
             if payload == _HEARTBEAT and connection.box:
-                connection.socket.send_text(_HEARTBEAT)
+                connection.socket.buffer_text(_HEARTBEAT)  # The read ends with a flush.
             elif payload and connection.box and is_channel_message(payload):
                 connection.multiplexer.receive_message(payload, connection.accept_channel)
             elif payload and connection.box and is_inline_message(payload):

@@ -53,8 +53,8 @@ class MemoryCache:
 
     def evict_idle_blobs(self) -> None:
         idle_before = time.monotonic() - _IDLE_SECONDS
-        for blob_id in [key for key, (_, used) in self._recent.items() if used < idle_before]:
-            self._evict(blob_id)
+        while self._recent and self._recent[oldest := next(iter(self._recent))][1] < idle_before:
+            self._evict(oldest)
 
     def _evict(self, blob_id: str) -> None:
         if entry := self._recent.pop(blob_id, None):
