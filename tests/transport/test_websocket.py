@@ -142,7 +142,7 @@ async def test_batched_connections_deliver_messages_and_closes(monkeypatch: pyte
     pairs = [create_stream_pair() for _ in range(20)]
     clients = [Endpoint(client, is_client=True) for client, _ in pairs]
     servers = [Endpoint(server, is_client=False) for _, server in pairs]
-    poller = polling.get_batch_poller()
+    poller = polling.get_batch_poller("control")
 
     for count in (1, 2):  # The second burst finds the poller idle.
         for client in clients:

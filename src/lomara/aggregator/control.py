@@ -16,6 +16,7 @@ from lomara.aggregator.heartbeats import (
     get_timeout_seconds,
 )
 from lomara.aggregator.inline_downloads import InlineRecipient, InlineSender
+from lomara.aggregator.input_interval import InputInterval
 from lomara.aggregator.recent_answers import convert_to_control_message
 from lomara.aggregator.sums import SumWriter
 from lomara.aggregator.tickets import create_ticket
@@ -62,6 +63,7 @@ from lomara.transport.inline import (
     decode_inline_message,
     is_inline_message,
 )
+from lomara.transport.polling import get_batch_poller
 from lomara.transport.stream import SocketStream
 from lomara.transport.upgrade import Request, accept_upgrade
 from lomara.transport.websocket import POLICY_VIOLATION, TRY_AGAIN_LATER, WebSocket
@@ -164,6 +166,7 @@ class ControlService:
         self.transfers = transfers
         self._sums = sums
         self._inline_sender = InlineSender(context, sums)
+        self._input_interval = InputInterval(context.cluster_clock)
         self._context = context
         self._bulk_address = bulk_address
         self._max_box_count = max_box_count
@@ -247,6 +250,9 @@ class ControlService:
     def grant_leases(self, order: GrantLeases) -> None:
         context, addresses, sender = self._context, self._bulk_addresses, self._inline_sender
         cluster_time = context.link.get_cluster_time()
+        get_batch_poller("control").max_interval_seconds = self._input_interval.record_grant(
+            order.terms.train_seconds, cluster_time
+        )
         for lease in order.leases:
             connection = self._connections.get(lease.connection)
             if connection is None or connection.box != parse_lease_id(lease.lease)[0]:

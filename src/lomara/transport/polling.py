@@ -4,13 +4,16 @@ import asyncio
 import select
 import weakref
 from collections.abc import Callable
+from typing import Literal
 
 # With fewer readers, the event loop polls them itself.
 MIN_READER_COUNT = 256
-# Real seconds between two batches, for each reader beyond that count.
-_INTERVAL_SECONDS_PER_READER = 50e-6
-_MAX_INTERVAL_SECONDS = 0.05
+# The interval between two batches grows to its maximum with this many readers beyond that count.
+_FULL_INTERVAL_READER_COUNT = 1000
+DEFAULT_MAX_INTERVAL_SECONDS = 0.05  # Real seconds.
 _MAX_BATCH_SIZE = 256  # Bounds one iteration of the event loop.
+
+ReaderKind = Literal["control", "transfer"]
 
 
 class BatchPoller:
@@ -21,6 +24,7 @@ class BatchPoller:
     """
 
     def __init__(self) -> None:
+        self.max_interval_seconds = DEFAULT_MAX_INTERVAL_SECONDS
         self._loop_callbacks: dict[int, Callable[[], object]] = {}
         self._callbacks: dict[int, Callable[[], object]] = {}
         self._epoll: select.epoll | None = None
@@ -61,18 +65,18 @@ class BatchPoller:
         if len(events) == _MAX_BATCH_SIZE:
             loop.call_soon(self._run_batch, epoll)
         elif events:
-            interval = _INTERVAL_SECONDS_PER_READER * (len(self._callbacks) - MIN_READER_COUNT)
-            loop.call_later(min(interval, _MAX_INTERVAL_SECONDS), self._run_batch, epoll)
+            fraction = (len(self._callbacks) - MIN_READER_COUNT) / _FULL_INTERVAL_READER_COUNT
+            loop.call_later(min(fraction, 1.0) * self.max_interval_seconds, self._run_batch, epoll)
         for descriptor, _ in events:
             if callback := self._callbacks.get(descriptor):
                 callback()
 
 
-_pollers: weakref.WeakKeyDictionary[asyncio.AbstractEventLoop, BatchPoller] = (
+_pollers: weakref.WeakKeyDictionary[asyncio.AbstractEventLoop, dict[ReaderKind, BatchPoller]] = (
     weakref.WeakKeyDictionary()
 )
 
 
-def get_batch_poller() -> BatchPoller:
-    """Return the running event loop's poller."""
-    return _pollers.setdefault(asyncio.get_running_loop(), BatchPoller())
+def get_batch_poller(kind: ReaderKind) -> BatchPoller:
+    """Return the running event loop's poller. An interval limits the rate of a transfer."""
+    return _pollers.setdefault(asyncio.get_running_loop(), {}).setdefault(kind, BatchPoller())

@@ -14,7 +14,7 @@ from collections import deque
 from collections.abc import Callable, Iterator
 from typing import Any
 
-from lomara.transport.polling import BatchPoller, get_batch_poller
+from lomara.transport.polling import BatchPoller, ReaderKind, get_batch_poller
 from lomara.transport.quantum import MAX_QUANTUM_BYTES, MIN_QUANTUM_BYTES, get_quantum_bytes
 
 # A reader wakes up once a quantum's bytes have arrived, not once per packet. The kernel holds
@@ -59,7 +59,7 @@ class Stream(asyncio.Transport, ABC):
     async def drain(self) -> bool:
         """Wait until the written memory may change, and return whether that took a wait."""
 
-    def batch_input(self) -> None:
+    def batch_input(self, kind: ReaderKind = "transfer") -> None:
         """Let input wait for a batch while the process has many such streams."""
 
     @contextlib.contextmanager
@@ -122,10 +122,10 @@ class SocketStream(Stream):
 
     close = abort
 
-    def batch_input(self) -> None:
+    def batch_input(self, kind: ReaderKind = "transfer") -> None:
         if self._poller is None and self._error is None:
             self._stop_polling_reads()
-            self._poller = get_batch_poller()
+            self._poller = get_batch_poller(kind)
 
     def watch_input(self, on_input: Callable[[], None]) -> None:
         """Call on_input whenever the socket is readable, instead of waking a waiting task."""

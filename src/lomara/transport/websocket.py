@@ -75,7 +75,7 @@ class WebSocket:
         self._drain_task: asyncio.Task[None] | None = None
         self._is_output_blocked = False
         self._close_timer: asyncio.TimerHandle | None = None
-        stream.batch_input()
+        stream.batch_input("control")
         stream.watch_input(self._read_frames)
         loop = asyncio.get_running_loop()
         self._next_read: asyncio.Handle | None = loop.call_soon(self._read_frames)
