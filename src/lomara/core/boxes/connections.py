@@ -27,7 +27,7 @@ from lomara.core.leases.queued import exceeds_max_leases
 from lomara.core.leases.resources import exceeds_declared_resources
 from lomara.core.state import Box, ClusterState, Job, Lease, Worker
 from lomara.core.tasks.usage import record_disconnected_time
-from lomara.protocol.box import Capacity, Hello, LeaseOutcome, Release
+from lomara.protocol.box import Hello, LeaseOutcome, Release
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.gateways import is_gateway_worker
 from lomara.protocol.link import (
@@ -156,9 +156,8 @@ def join_box(context: Context, worker: Worker, report: BoxJoined) -> None:
             restart_lease(context, lease)
             resumed.append(lease)
 
-    box.site, box.version = sys.intern(hello.site), sys.intern(report.version)
-    box.serial = report.serial
-    set_declared_capacity(context, box, _intern_names(hello.capacity))
+    box.site, box.serial, box.version = hello.site, report.serial, sys.intern(report.version)
+    set_declared_capacity(context, box, hello.capacity)
     recompute_free_capacity(box)
     for lease in reversed(list(box.leases.values())):
         if lease.holding and _exceeds_declaration(box, lease):
@@ -179,16 +178,6 @@ def join_box(context: Context, worker: Worker, report: BoxJoined) -> None:
         for order in list_work_orders(box):
             context.send_to_box(box, order)
     context.observer.on_box_changed(box)
-
-
-def _intern_names(capacity: Capacity) -> Capacity:
-    """Each grant reads these, and a box's own copies would be in no CPU cache."""
-    return replace(
-        capacity,
-        datasets=tuple(map(sys.intern, capacity.datasets)),
-        trainers=tuple(map(sys.intern, capacity.trainers)),
-        features=tuple(map(sys.intern, capacity.features)),
-    )
 
 
 def _send_rejections(context: Context, box: Box, lease_ids: list[str]) -> None:

@@ -122,7 +122,6 @@ def create_lease(state: ClusterState, box: Box, job: Job, grant: GrantLease) -> 
         model_id = get_version(state.tasks[name], number).model_id
         _remove_pending_evaluation(job, grant)
     assert model_id is not None
-    worker = state.workers[grant.upload_worker]
     # With more keyword arguments, CPython would pass them all through a temporary dictionary.
     lease = Lease(
         create_lease_id(box.name, box.next_sequence),
@@ -137,7 +136,7 @@ def create_lease(state: ClusterState, box: Box, job: Job, grant: GrantLease) -> 
         work_fraction=grant.work_fraction,
         start_time=state.time,
         deadline=grant.deadline,
-        upload_worker=worker.info.name,  # A follower's grant has its own copy of the string.
+        upload_worker=grant.upload_worker,
         upload_bytes=job.upload_bytes if train else 0,
         train=train,
         measure_affinity=train and job.measure_affinity and len(job.tasks) > 1,
@@ -163,7 +162,7 @@ def create_lease(state: ClusterState, box: Box, job: Job, grant: GrantLease) -> 
         lease.work_bounds = select_lease_bounds(state, job, box.capacity)
         record_training_grant(job, lease, grant.eligible_box_count)
     retain_blob(state, lease.model_id)
-    worker.reserved_bytes += lease.upload_bytes
+    state.workers[lease.upload_worker].reserved_bytes += lease.upload_bytes
     return lease
 
 
