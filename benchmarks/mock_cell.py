@@ -65,7 +65,9 @@ class MockCell:
         virtual_worker.SUM_SECONDS = options.sum_seconds
         self._sites = sites
         self._counters = counters
-        self._fleet = MockFleet(workload, options.time_scale, sites)
+        self._fleet = MockFleet(
+            workload, options.time_scale, sites, self._cluster.config.copy_count
+        )
 
     async def run(self):
         async with contextlib.AsyncExitStack() as stack:

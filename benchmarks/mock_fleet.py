@@ -46,7 +46,8 @@ class MockWorker(worker.VirtualWorker):
         self._blob_count += 1
         suffix = f"{hash((self.info.name, self._blob_count)) % 2**64:016x}"
         other_nodes = [node for node in self._fleet.blob_ids if node != self.info.node]
-        nodes = [self.info.node, other_nodes[self._blob_count % len(other_nodes)]]
+        indexes = range(self._blob_count, self._blob_count + self._fleet.copy_count - 1)
+        nodes = [self.info.node, *(other_nodes[index % len(other_nodes)] for index in indexes)]
         blob = Blob(create_blob_id(self.link.get_cluster_time(), suffix), suffix * 2, size, nodes)
         for node in nodes:
             self._fleet.blob_ids[node].add(blob.id)
@@ -167,8 +168,9 @@ class MockGateway(MockWorker):
 class MockFleet:
     """Divides the boxes among the workers, and counts the slots in use as the boxes see them."""
 
-    def __init__(self, workload, time_scale, sites):
+    def __init__(self, workload, time_scale, sites, copy_count):
         self.workload = workload
+        self.copy_count = copy_count
         self.timeline = timeline.Timeline()
         self.clock = ResponsiveClock()
         self.workers = {}
