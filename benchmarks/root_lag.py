@@ -188,6 +188,7 @@ def main():
     parser.add_argument("--round-seconds", type=float, default=60.0)
     parser.add_argument("--directory", type=Path, help="Keep the nodes' logs here.")
     parser.set_defaults(gateways=False, time_scale=1.0)
+    parser.set_defaults(sum_seconds=0.5, join_flood=0.0, phase_times=[0.0], failed_cell=0)
     options = parser.parse_args()
     tune_process()
     with contextlib.ExitStack() as stack:

@@ -51,7 +51,7 @@ async def migrate_stored_values(driver: Driver, config: NodeConfig) -> None:
 async def serve_coordinator(node_directory: Path, cell: int = ROOT_CELL) -> None:
     config = load_node_config(node_directory, cell)
     log = ReplicatedLog(config)
-    lock_load = partial(lock_directory, config.data_directory, "follower")
+    lock_load = partial(lock_directory, config.directory, "follower")  # etcd locks data_directory.
     driver = Driver(config, log, on_state_discarded=reclaim_memory, lock_load=lock_load)
     app = web.Application(middlewares=[create_cell_check(config.cell)])
     app.router.add_get(LINK_PATH, partial(handle_link, driver, config))

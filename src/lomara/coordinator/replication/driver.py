@@ -271,8 +271,10 @@ class Driver:
     def _try_lock_load(self) -> bool:
         try:
             self._load_lock.enter_context(self._lock_load())
-        except (LomaraError, OSError):
+        except LomaraError:
             return False
+        except OSError as error:  # NFS locks no directory.
+            logger.warning("loading without the node's lock: %s", error)
         return True
 
     def _record_head(self, epoch: int, leader: str) -> None:
