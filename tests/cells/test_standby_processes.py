@@ -13,7 +13,7 @@ from lomara.coordinator.api.local_handlers import PROBE_PATH, Probe
 from lomara.coordinator.replication.standby import MIN_BOX_COUNT
 from lomara.deployment.local import LocalCluster
 from lomara.protocol.box import Capacity, Hello
-from lomara.protocol.link import BoxJoined
+from lomara.protocol.link import BoxJoined, WelcomeBox
 from lomara.runtime.concurrency import run_with_background
 from lomara.simulation.faults.injector import assign_sites
 from lomara.testing.waiting import wait_until_async
@@ -26,16 +26,16 @@ CAPACITY = Capacity(1, 4.0, 20.0, 50.0, ("data",), ("trainer",))
 
 async def join_boxes(config):
     worker, welcomes = LinkedWorker(config), set()
-    worker.on_order = lambda order: welcomes.add(getattr(order, "box", None))
 
-    async def send_joins():
-        await wait_until_async(lambda: worker.link.has_quorum, TIMEOUT_SECONDS)
-        for index in range(MIN_BOX_COUNT):
+    def send_joins(is_new_session):
+        for index in set(range(MIN_BOX_COUNT)) - welcomes:
             hello = Hello(1, f"box{index}", "north", CAPACITY, [], [])
             worker.link.send_report(BoxJoined(index, hello))
-        await wait_until_async(lambda: len(welcomes - {None}) == MIN_BOX_COUNT, TIMEOUT_SECONDS)
 
-    await run_with_background(send_joins(), worker.clock.run(), worker.link.run())
+    worker.on_link_opened = send_joins
+    worker.on_order = lambda x: welcomes.add(x.connection) if type(x) is WelcomeBox else None
+    has_all_welcomes = wait_until_async(lambda: len(welcomes) == MIN_BOX_COUNT, TIMEOUT_SECONDS)
+    await run_with_background(has_all_welcomes, worker.clock.run(), worker.link.run())
 
 
 async def wait_for_roles(config, expected_roles):
