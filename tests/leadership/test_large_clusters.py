@@ -1,6 +1,5 @@
 """The passes over all jobs or boxes are spaced or divided, and still reach every one."""
 
-import itertools
 from unittest import mock
 
 import pytest
@@ -21,7 +20,7 @@ from lomara.leadership.gateways import create_round_deadlines
 from lomara.protocol import link
 from lomara.protocol.tasks import ModelInfo
 from lomara.protocol.values import Blob
-from lomara.scheduling import arrivals, planner
+from lomara.scheduling import planner
 
 
 def submit_tasks(leader, names):
@@ -91,25 +90,6 @@ def test_burst_of_submissions_shares_one_addition_to_the_plan():
 
     run_plans(leader, 0.05, 15)
     assert scheduler.jobs["late"].ledger.entitled_slot_count > 0
-
-
-@pytest.mark.parametrize(("task_count", "expected_seconds"), [(4, 2.5), (30, 10.0)])
-def test_large_idle_fleet_waits_for_a_burst_of_submissions(
-    monkeypatch, task_count, expected_seconds
-):
-    monkeypatch.setattr(arrivals, "MIN_BOX_COUNT", 1)
-    leader = Leader()  # It has the first task.
-    state = leader.controller.state
-    leader.join_box("box")
-
-    for index in itertools.count(1):
-        leader.controller.advance(index / 2)
-        submit_tasks(leader, [f"task{index}"] * (index < task_count))
-        run_plans(leader, 0.0, 10)
-        if state.boxes["box"].leases:
-            break
-
-    assert state.time == expected_seconds
 
 
 def pause_task(controller, name):

@@ -12,7 +12,6 @@ from lomara.core.state import Box, ClusterState, Job, Lease
 from lomara.protocol.box import Release
 from lomara.protocol.values import SLOW_IMPORT_ERROR, parse_lease_id
 from lomara.scheduling import estimates, policy
-from lomara.scheduling.arrivals import ArrivalBurst
 from lomara.scheduling.dispatch import Dispatcher
 from lomara.scheduling.elastic import WorkPlanner
 from lomara.scheduling.evaluations import MAX_SPARE_OFFER_COUNT, record_run_time
@@ -51,7 +50,6 @@ class SchedulingObserver(StateObserver):
         self._queue = BoxQueue(self.fleet, state.time)
         self.successors = SuccessorPlanner(state)
         self._work_planner = WorkPlanner()
-        self._arrivals = ArrivalBurst(state)
         self._removed_job: JobState | None = None  # The last one, which a split may replace.
         self._are_jobs_changed = True  # The last plan serves until it is restarted.
         self.has_removed_job = False  # In fleet.jobs. No entitlement changes until the restart.
@@ -305,8 +303,6 @@ class SchedulingObserver(StateObserver):
             self._inherit(state)
         is_pending = _is_running(self.state, job)
         if is_pending != state.is_pending:
-            if is_pending:
-                self._arrivals.record_arrival(not any(x.is_pending for x in self.jobs.values()))
             state.is_pending, state.pending_since, state.lag_seconds = is_pending, now, 0.0
             state.ledger.set_entitlement(0.0, now)
             if is_pending:

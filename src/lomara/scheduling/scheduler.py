@@ -134,8 +134,6 @@ class Scheduler(SchedulingObserver):
         waiting = (j.job.model_id is None and j.pending_since > start_time for j in jobs)
         if not planner.has_entitlements or (not any(j.lease_count for j in jobs) and any(waiting)):
             return
-        if self._arrivals.is_in_progress:
-            return
         self.has_pending_work = True
         # When many leases end together, their successors' deadlines must include any delay.
         if self._are_delays_due or 4 * len(queue.changed) > len(self.fleet.boxes):
