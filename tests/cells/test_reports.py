@@ -2,7 +2,7 @@
 
 from unittest import mock
 
-from support.cells import Cells
+from support.cells import Cell, Cells
 
 from lomara.core import commands
 from lomara.leadership.cells import reports
@@ -24,3 +24,16 @@ def test_drained_jobs_leases_are_visited_at_a_bounded_rate(monkeypatch):
         cells.exchange()
 
     assert 3 <= is_update_expected.call_count <= 6
+
+
+def test_norms_of_jobs_that_are_due_together_take_several_scans(monkeypatch):
+    monkeypatch.setattr(reports, "MIN_NORM_SCAN_COUNT", 2)
+    root = Cell(0)
+    for name in "abcde":
+        root.submit(name)
+    reporter = reports.JobReporter(root.state)
+    reporter.start_scan()
+
+    scans = ["".join(job.name for job in reporter.iterate_due_samples()) for _ in range(4)]
+
+    assert scans == ["ab", "cd", "e", ""]

@@ -3,6 +3,7 @@
 import math
 from collections.abc import Iterator
 from dataclasses import dataclass
+from operator import attrgetter
 
 from msgspec.structs import replace
 
@@ -35,6 +36,9 @@ URGENT_NORM_INTERVAL_SECONDS = 0.5
 # Both intervals are at least this for each job that they apply to. A report costs about 5 leases.
 NORM_SECONDS_PER_JOB = 0.05
 MAX_REPORTED_NORM_COUNT = 64
+# One scan has the norms of at most this fraction of the jobs, or of this many.
+NORM_SCAN_FRACTION = 1 / 8
+MIN_NORM_SCAN_COUNT = 16
 
 
 @dataclass(slots=True)
@@ -129,12 +133,17 @@ class JobReporter:
         urgent_interval = state.clock.to_cluster_seconds(
             max(URGENT_NORM_INTERVAL_SECONDS, NORM_SECONDS_PER_JOB * sum(are_urgent))
         )
+        due_schedules = []
         for schedule, is_urgent in zip(schedules, are_urgent, strict=True):
             job = schedule.job
             interval = urgent_interval if is_urgent else max_interval
             if state.time >= schedule.norm_time + min(interval, job.spec.round_seconds / 2):
-                schedule.norm_time = state.time
-                yield job
+                due_schedules.append(schedule)
+        due_schedules.sort(key=attrgetter("norm_time"))
+        max_count = max(MIN_NORM_SCAN_COUNT, int(NORM_SCAN_FRACTION * len(schedules)))
+        for schedule in due_schedules[:max_count]:
+            schedule.norm_time = state.time
+            yield schedule.job
 
 
 def _is_median_urgent(job: Job) -> bool:
