@@ -43,6 +43,7 @@ from lomara.transport.messages import (
     BlobRequest,
     GetRange,
     PrefetchModel,
+    PutPatchedBlob,
     PutStripe,
     PutSum,
     ServerRequest,
@@ -87,7 +88,7 @@ def _get_order_priority(order: link.Order) -> TransferPriority:
 
 
 def _get_request_priority(request: ServerRequest) -> TransferPriority:
-    is_awaited = isinstance(request, PutStripe | GetRange)
+    is_awaited = isinstance(request, PutStripe | PutPatchedBlob | GetRange)
     return TransferPriority.PUBLICATION if is_awaited else TransferPriority.SUM
 
 
