@@ -54,6 +54,7 @@ A file describes the commit that it names, and [the docs](../docs/architecture.m
 - [Small slices get a finer step](slice-scales.md)
 - [Versions are published as patches](version-patches.md)
 - [A quantized job starts with a keyframe](keyframes.md)
+- [A large round's path to its version](publication.md)
 - [Time to a target accuracy, against Flower and NVFlare](time-to-quality.md)
 - [Frozen tensors are a file of their own](frozen-tensors.md)
 - [Encodings in workloads](workload-encodings.md)
