@@ -59,7 +59,7 @@ We had expected the passes over memory to dominate. What remains needs a compile
 | A subtotal grows in place until a total needs it | CPU time to add a sum of four updates to 200 MB; three runs | 130 to 144 ms | 64 to 76 ms |
 | The reducer reads subtotals of up to 4 MB in all itself | `benchmarks/reduction.py --holders 10 --model-mb 0.079 --mbps 1000 --busy-ms 10`; three runs | 0.52 to 0.56 s | 0.31 to 0.35 s |
 
-A busy job on more than three nodes still exchanges dense ranges, about six times its model. Sending all of its packed sums to the reducer would be ten times that at full size.
+A busy job on more than three nodes still exchanges dense ranges, about six times its model. On paper, sending all of its packed sums to the reducer would be several times that at full size.
 
 ## What remains
 
