@@ -24,6 +24,8 @@ A file describes the commit that it names, and [the docs](../docs/architecture.m
 - [One leader with 1,000 tasks](many-tasks.md)
 - [Cells: several logs behind one cluster](cells.md)
 - [Cells as processes](cell-processes.md)
+- [One replaying follower for each cell](standby.md)
+- [Joins and departures go behind results](joins.md)
 - [The national workload at full size](national.md)
 - [Credits](credits.md)
 - [Admission, and a slow leader](admission.md)
