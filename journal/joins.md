@@ -24,14 +24,17 @@ The gains of the two changes were not separated.
 
 | | Old | New |
 | --- | --- | --- |
-RECONNECTION_ROWS
+| 40% reconnect: the longest wait for a receipt, s | 8.8, 7.7 | 2.7, 1.8 |
+| Until 95% of the slots are used again, s | 19.6, 17.6 | 17.0, 16.0 |
+| Receipts a second in those 35 s | 665, 627 | 627, 620 |
 | `--join-flood 60 --phase-times 90 180 190`: receipts a second in the 90 s from its start, after about 860 | 592 | 829 |
 | Its longest wait for a receipt, s | 26.6 | 2.1 |
 | The fewest slots in use | 39% | 89% |
 | Joins a second | 2,223 | 467 |
-OVERLOAD_ROWS
+| `--time-scale 3`, which is about three times the leader's capacity: receipts a second for 60 s | 903 | 1,051 |
+| Its longest wait for a receipt, s | 5.2 | 3.4 |
 
-The flood keeps 24,000 further boxes waiting, each of which leaves at its welcome. Memory was not measured; `tests/aggregator/test_report_queue.py` counts the reports in flight and waiting.
+The flood keeps 24,000 further boxes waiting, each of which leaves at its welcome. A leader limits leases by granting no more, so that case has no recovery to measure. Memory was not measured; `tests/aggregator/test_report_queue.py` counts the reports in flight and waiting.
 
 ## Open
 

@@ -18,14 +18,14 @@ We expected `Scheduler.follow` to be most of a follower, as it is with 2,000 tas
 
 | Option | A follower's CPU | Failover | Verdict |
 | --- | --- | --- | --- |
-| Every follower replays | 240 to 280 µs a lease, in a replay of a recorded log | STANDBY_OLD | |
+| Every follower replays | 240 to 280 µs a lease, in a replay of a recorded log | Grants stopped for 1.8 and 2.5 s | |
 | It skips `follow` | 4% less, by the profile | It must first solve the plan | Not built |
 | It has no scheduler and no credits | 159 against 282 µs, with the observer removed | Building them took 1.8 to 2.9 s, and the share windows and speeds are lost, also from the snapshots | No |
 | Boxes share their names' strings | 256, 234 and 258 against 261, 239 and 249 µs | The same | Removed (`ac240871`) |
 | The others load each snapshot, and replay nothing | A load takes 2.4 to 3.6 s, every 40 s | It saves that load in a double failure | Not built |
-| **One follower replays** | A passive one used 1.6 to 2.1 s in 40 s, against 11 to 14 | STANDBY_NEW | **Chosen** |
+| **One follower replays** | A passive one used 1.6 to 2.1 s in 40 s, against 11 to 15 | 1.8 and 2.5 s in the same pairs, and 1.3 and 1.6 s in other runs | **Chosen** |
 
-With five coordinators, the four followers of the cell used 20 s in 40 s, of which the standby 14. When the leader and the standby were killed together, grants stopped for 11.5 s, and no worker would have closed its boxes.
+The two followers together fell from 22.0 to 13.4 s, and from 29.0 to 15.5. With five coordinators, the four followers of the cell used 20 s in 40 s, of which the standby 14. When the leader and the standby were killed together, grants stopped for 11.5 s, and no worker would have closed its boxes.
 
 ## Design
 
@@ -65,4 +65,4 @@ Snapshots cost it nothing while a standby exists. Only these scans were worth re
 | Each inventory caused a search for missing copies | 1.4% | Only one with a difference does |
 | A new leader listed every job's sums at once | 0.55 s | 2,000 sums in a plan |
 
-Together they did not change the leader's CPU measurably: LEADER_CPU. Debian's CPython 3.11, which is built with profile-guided optimization, replayed the log 4% to 33% faster than ours in one pair of runs.
+Together they did not change the leader's CPU measurably: 25.7 against 25.4 s in 40 s, and 24.9 against 24.8. Debian's CPython 3.11, which is built with profile-guided optimization, replayed the log 4% to 33% faster than ours in one pair of runs.
