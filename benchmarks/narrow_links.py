@@ -38,9 +38,9 @@ HOSTS = NODE_HOSTS | {"fleet": "10.77.9.2"}  # The fleet's has the boxes, gatewa
 PREFIX_VARIABLE = "NARROW_LINKS_PREFIX"  # Of the namespaces' names. Set inside the fleet's.
 SAMPLE_SECONDS = 0.4
 LOG_TEXTS = {
-    "term_count": "leading",
+    "new_leader_count": '"leading"',
     "lost_leadership_count": "leadership lost",
-    "etcd_election_count": "lost leader",
+    "etcd_lost_leader_count": "lost leader",
     "no_quorum_count": "the member has no quorum",
 }
 
@@ -99,6 +99,11 @@ def read_queues(namespaces: Iterable[str]) -> list[dict[str, Any]]:
     return [queue for output in outputs for queue in json.loads(output) if queue["kind"] == "tbf"]
 
 
+def count_log_lines(cluster: LocalCluster) -> dict[str, int]:
+    logs = "".join(cluster.get_log_path(name).read_text() for name in NODE_HOSTS)
+    return {key: logs.count(text) for key, text in LOG_TEXTS.items()}
+
+
 class Monitor:
     """Samples the queues and the cluster's status, and kills the leader."""
 
@@ -113,6 +118,7 @@ class Monitor:
         self._log_counts: dict[str, int] = {}
 
     async def run(self, injector: FaultInjector, clock: WorkloadClock, record: Recorder) -> None:
+        initial_counts = count_log_lines(injector.cluster)
         sampling = asyncio.gather(self._sample_queues(), self._sample_status(injector, clock))
         try:
             await clock.sleep_until(self._arguments.at_seconds)
@@ -123,9 +129,8 @@ class Monitor:
             await sampling
         finally:
             sampling.cancel()
-            logs = [injector.cluster.get_log_path(name).read_text() for name in NODE_HOSTS]
-            for key, text in LOG_TEXTS.items():
-                self._log_counts[key] = sum(log.count(text) for log in logs)
+            counts = count_log_lines(injector.cluster)
+            self._log_counts = {key: counts[key] - initial_counts[key] for key in counts}
 
     async def _sample_queues(self) -> None:
         while True:

@@ -72,12 +72,6 @@ def _describe_worker(config: NodeConfig, index: int) -> link.WorkerInfo:
     )
 
 
-def _list_probe_addresses(directory: link.Directory, own_node: str) -> list[str]:
-    """Return an address of each other node, in an order that all workers of own_node share."""
-    workers = sorted(directory.workers, key=lambda x: (x.node < own_node, x.name))
-    return list({x.node: x.peer_address for x in workers if x.node != own_node}.values())
-
-
 def _get_order_priority(order: link.Order) -> TransferPriority:
     is_awaited = (
         order.is_urgent
@@ -128,10 +122,16 @@ class Worker(IngestWorker[WorkerContext, HoldingSumWriter]):
             self._context.blobs.run_probes(self._context.link.get_cluster_time)
         )
         self._context.tasks.start(self._context.blobs.run_disk_checks())
-        self._context.tasks.start(LINK_BUDGET.run())
+        self._context.tasks.start(LINK_BUDGET.run(self._list_probe_addresses))
         if self._index == 0:
             self._context.tasks.start(self._context.blobs.run_scrub())
             self._context.tasks.start(self._context.blobs.watch_directory())
+
+    def _list_probe_addresses(self) -> list[str]:
+        """Return an address of each other live node, beginning with the next ones by name."""
+        node = self._context.node
+        workers = sorted(self._context.directory.workers, key=lambda x: (x.node < node, x.name))
+        return list({x.node: x.peer_address for x in workers if x.node != node}.values())
 
     async def maintain(self) -> None:
         self._subtotals.drop_idle_rounds()
@@ -233,7 +233,6 @@ class Worker(IngestWorker[WorkerContext, HoldingSumWriter]):
                 context.tasks.start(context.blobs.report_inventory(order))
             case link.Directory():
                 context.blobs.peers.client.set_timeout(order.peer_timeout_seconds)
-                LINK_BUDGET.set_peers(_list_probe_addresses(order, context.node))
                 super().on_order(order)
                 self._sums.set_draining(context.node in order.draining_nodes)
             case _:

@@ -33,6 +33,7 @@ from lomara.runtime.http import serve_application
 from lomara.runtime.huge_pages import use_huge_pages
 from lomara.runtime.memory import reclaim_memory
 from lomara.runtime.process import run_process
+from lomara.transport.link_budget import LINK_BUDGET
 
 LISTEN_BACKLOG = 4096
 MIGRATION_RETRY_SECONDS = 1.0
@@ -48,6 +49,11 @@ async def migrate_stored_values(driver: Driver, config: NodeConfig) -> None:
                     return await add_missing_checksums(client)
 
 
+def _list_probe_addresses(config: NodeConfig) -> list[str]:
+    nodes = (node for node in config.cluster.coordinators if node.name != config.name)
+    return [config.get_address(node, COORDINATOR_PORT) for node in nodes]
+
+
 async def serve_coordinator(node_directory: Path, cell: int = ROOT_CELL) -> None:
     config = load_node_config(node_directory, cell)
     log = ReplicatedLog(config)
@@ -57,6 +63,7 @@ async def serve_coordinator(node_directory: Path, cell: int = ROOT_CELL) -> None
     app.router.add_get(LINK_PATH, partial(handle_link, driver, config))
     tasks = BackgroundTasks()
     tasks.start(follow_copy_count(driver, config))
+    tasks.start(LINK_BUDGET.run(partial(_list_probe_addresses, config)))
     tasks.start(prioritize_leader(driver, config))
     if cell == ROOT_CELL:
         app.router.add_get(CELL_LINK_PATH, partial(handle_cell_link, driver, config))

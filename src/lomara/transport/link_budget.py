@@ -1,4 +1,4 @@
-"""Divides a saturated link among a worker's transfers, and keeps its queue short for the quorum.
+"""Divides a saturated link among a server's transfers, and keeps its queue short for the quorum.
 
 It limits what a socket sends by its pacing rate, and what it receives by its window, so the peer
 takes no part. Until a queue appears, it limits nothing. See journal/narrow-links.md.
@@ -10,8 +10,7 @@ import enum
 import math
 import socket
 import time
-import weakref
-from collections.abc import Collection, Iterator
+from collections.abc import Callable, Collection, Iterator
 from contextvars import ContextVar
 from dataclasses import dataclass
 
@@ -19,7 +18,6 @@ from lomara.protocol.addresses import is_loopback, parse_address
 from lomara.runtime.concurrency import BackgroundTasks
 from lomara.transport.link_rate import LinkRate
 from lomara.transport.queue_probe import QueueProbe, QueueSample
-from lomara.transport.stream import SocketStream, Stream
 from lomara.transport.tcp_info import TcpInfo, read_tcp_info
 
 # Real seconds between two steps: while transfers are limited, while they are not, and without any.
@@ -37,6 +35,7 @@ MIN_WINDOW_SEGMENT_COUNT = 3  # With fewer, a transfer waits for delayed acknowl
 _MAX_OPTION_VALUE = 2**31 - 1
 _SO_MAX_PACING_RATE = 47  # Linux. Python 3.11 lacks the name.
 _UNTRACKED = contextlib.nullcontext()
+_CLOSED_ERRORS = (OSError, ValueError)  # The second is from the socket of a uvloop transport.
 
 
 class TransferPriority(enum.IntEnum):
@@ -98,10 +97,10 @@ class LinkBudget:
         self._rate = LinkRate()
         self._probe = QueueProbe()
         self._sample = QueueSample(0.0, 0.0, -math.inf)
-        self._transfers: dict[tuple[Stream, bool], _Transfer] = {}
+        self._transfers: dict[tuple[socket.socket, bool], _Transfer] = {}
         self._weights = {True: 0, False: 0}  # Of those, by is_outgoing.
         # An idle connection keeps its limits, because TCP cannot take back a window.
-        self._limited_sockets: weakref.WeakSet[socket.socket] = weakref.WeakSet()
+        self._limited_sockets: set[socket.socket] = set()
 
     @property
     def is_limited(self) -> bool:
@@ -117,22 +116,22 @@ class LinkBudget:
         self._probe.set_addresses(remote[:MAX_PROBED_NODE_COUNT])
 
     def track_transfer(
-        self, stream: Stream, size: int, *, is_outgoing: bool
+        self, transport: asyncio.BaseTransport | None, size: int, *, is_outgoing: bool
     ) -> contextlib.AbstractContextManager[None]:
         """Enclose the sending or the receiving of `size` bytes of a body."""
         if not self._probe.paths or (size < MIN_TRACKED_BYTES and not self._rate.is_limited):
             return _UNTRACKED
-        if (transfer := self._transfers.get((stream, is_outgoing))) is None:
-            if not isinstance(stream, SocketStream):  # A channel has only short bodies.
-                return _UNTRACKED
-            connected = stream.get_extra_info("socket")
+        # A channel has no socket of its own, and only short bodies.
+        if transport is None or (connected := transport.get_extra_info("socket")) is None:
+            return _UNTRACKED
+        if (transfer := self._transfers.get((connected, is_outgoing))) is None:
             try:
                 if connected.getpeername()[0] == connected.getsockname()[0]:
                     return _UNTRACKED
                 transfer = _Transfer(connected, is_outgoing, read_tcp_info(connected))
-            except OSError:  # The transfer itself reports the lost connection.
+            except _CLOSED_ERRORS:  # The transfer itself reports the lost connection.
                 return _UNTRACKED
-            self._transfers[stream, is_outgoing] = transfer
+            self._transfers[connected, is_outgoing] = transfer
         if (weight := _priority.get()) != transfer.weight:
             self._weights[is_outgoing] += weight - transfer.weight
             transfer.weight = weight
@@ -140,8 +139,11 @@ class LinkBudget:
                 self._limit_transfer(transfer)
         return transfer
 
-    async def run(self) -> None:
-        tasks, step_time, probe_time = BackgroundTasks(), time.monotonic(), -math.inf
+    async def run(self, list_addresses: Callable[[], Collection[str]]) -> None:
+        """list_addresses returns the argument of set_peers."""
+        tasks, step_time = BackgroundTasks(), time.monotonic()
+        probe_time = pruning_time = -math.inf
+        self.set_peers(list_addresses())
         try:
             while True:
                 seconds = LIMITED_STEP_SECONDS if self._rate.is_limited else UNLIMITED_STEP_SECONDS
@@ -151,6 +153,10 @@ class LinkBudget:
                 if self._transfers or step_time >= probe_time + IDLE_PROBE_SECONDS:
                     probe_time = step_time
                     self._probe.start_probes(tasks)
+                if step_time >= pruning_time:
+                    pruning_time = step_time + IDLE_PROBE_SECONDS
+                    self._limited_sockets = {x for x in self._limited_sockets if x.fileno() >= 0}
+                    self.set_peers(list_addresses())
         finally:
             self._probe.set_addresses([])
             await tasks.close()
@@ -160,7 +166,7 @@ class LinkBudget:
         byte_counts, is_used = {True: 0, False: 0}, False
         weight = max(self._weights.values())
         for key, transfer in list(self._transfers.items()):
-            with contextlib.suppress(OSError):
+            with contextlib.suppress(*_CLOSED_ERRORS):
                 byte_counts[transfer.is_outgoing] += (byte_count := transfer.count_new_bytes())
                 is_used |= 2 * byte_count >= transfer.bytes_per_second * seconds
                 if not transfer.is_finished:
@@ -178,7 +184,7 @@ class LinkBudget:
                 self._limit_transfer(transfer)
         while not rate.is_limited and self._limited_sockets:
             connected = self._limited_sockets.pop()
-            with contextlib.suppress(OSError):
+            with contextlib.suppress(*_CLOSED_ERRORS):
                 connected.setsockopt(socket.SOL_SOCKET, _SO_MAX_PACING_RATE, -1)
                 connected.setsockopt(socket.IPPROTO_TCP, socket.TCP_WINDOW_CLAMP, _MAX_OPTION_VALUE)
 
@@ -197,7 +203,7 @@ class LinkBudget:
         if transfer.is_outgoing:
             level, option = socket.SOL_SOCKET, _SO_MAX_PACING_RATE
             limit /= base_seconds + max(rate.target_seconds, sample.queue_seconds)
-        with contextlib.suppress(OSError):
+        with contextlib.suppress(*_CLOSED_ERRORS):
             transfer.socket.setsockopt(level, option, int(min(limit, _MAX_OPTION_VALUE)))
             self._limited_sockets.add(transfer.socket)
 
@@ -206,4 +212,4 @@ def _is_draining() -> bool:
     return time.time() % DRAIN_INTERVAL_SECONDS < DRAIN_SECONDS
 
 
-LINK_BUDGET = LinkBudget()  # Of this process. Only a node's worker gives it peers and runs it.
+LINK_BUDGET = LinkBudget()  # Of this process. Only a node's workers and coordinators run it.

@@ -59,6 +59,9 @@ class Stream(asyncio.Transport, ABC):
     async def drain(self) -> bool:
         """Wait until the written memory may change, and return whether that took a wait."""
 
+    def get_extra_info(self, name: str, default: Any = None) -> Any:
+        return default
+
     def batch_input(self, kind: ReaderKind = "transfer") -> None:
         """Let input wait for a batch while the process has many such streams."""
 

@@ -61,6 +61,7 @@ from lomara.protocol.values import Blob, FileInfo, get_blob_creation_time
 from lomara.security.identity import Identity
 from lomara.storage.disk_threads import DiskThreads
 from lomara.storage.peers import BlobPeers, ResponseTimeouts, create_blob
+from lomara.transport.link_budget import LINK_BUDGET
 
 CHUNK_BYTES = 1 << 20
 # Real seconds for one chunk, after which a download tries a holder that it has not yet tried.
@@ -129,7 +130,10 @@ class BlobTransfers:
     ) -> AsyncIterator[bytes]:
         while True:
             async with asyncio.timeout(CLIENT_TIMEOUT_SECONDS):
-                chunk = await request.content.read(CHUNK_BYTES)
+                with LINK_BUDGET.track_transfer(
+                    request.transport, request.content_length or CHUNK_BYTES, is_outgoing=False
+                ):
+                    chunk = await request.content.read(CHUNK_BYTES)
             if not chunk:
                 return
             yield chunk
@@ -171,7 +175,8 @@ class BlobTransfers:
         await self._wait_for_step(identity)
         async with asyncio.timeout(CLIENT_TIMEOUT_SECONDS):
             await response.prepare(request)
-            await response.write(chunk)
+            with LINK_BUDGET.track_transfer(request.transport, len(chunk), is_outgoing=True):
+                await response.write(chunk)
 
     async def submit_task(self, request: web.Request, identity: Identity | None) -> bytes:
         get_body_size(request, api.MAX_JSON_BYTES + MAX_MODEL_BYTES)
