@@ -71,6 +71,8 @@ def test_queue_of_another_program_does_not_stop_transfers():
         rate.update_rate(index, QueueSample(0.5, BASE_SECONDS, index), 4, is_used=True)
 
     assert rate.bytes_per_second > 0.9 * MIN_PEAK_FRACTION * 10**8
+    rate.raise_to_peak()
+    assert rate.bytes_per_second > 0.9 * 10**8
 
 
 def test_lasting_delay_and_a_single_late_probe_are_no_queue():

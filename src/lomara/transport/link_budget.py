@@ -133,6 +133,8 @@ class LinkBudget:
                 return _UNTRACKED
             self._transfers[connected, is_outgoing] = transfer
         if (weight := _priority.get()) != transfer.weight:
+            if self._weights[is_outgoing] < weight == TransferPriority.PUBLICATION:
+                self._rate.raise_to_peak()  # A version does not wait for the rate to grow.
             self._weights[is_outgoing] += weight - transfer.weight
             transfer.weight = weight
             if self._rate.is_limited:

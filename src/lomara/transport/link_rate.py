@@ -58,6 +58,9 @@ class LinkRate:
         min_rate = max(MIN_BYTES_PER_SECOND, MIN_PEAK_FRACTION * self._peak_throughput)
         self.bytes_per_second = max(rate, min_rate)
 
+    def raise_to_peak(self) -> None:
+        self.bytes_per_second = max(self.bytes_per_second, self._peak_throughput)
+
     def release_if_due(self, now: float) -> None:
         if now > self.congestion_time + RELEASE_SECONDS:
             self.bytes_per_second, self.target_seconds = math.inf, CONGESTION_SECONDS
