@@ -8,7 +8,9 @@ import shutil
 from pathlib import Path
 from unittest import mock
 
+import msgspec
 import pytest
+from msgspec.structs import replace
 from support.storage_nodes import DATA, StubConnection, find_other_node, nodes
 
 from lomara.aggregator.context import CACHE_MEMORY_SHARE, SUM_MEMORY_SHARE, UPLOAD_MEMORY_SHARE
@@ -30,6 +32,7 @@ from lomara.storage.node_blobs import MAX_CONCURRENT_REPAIR_COUNT, NodeBlobs
 from lomara.storage.peers import BlobPeers, create_blob
 from lomara.storage.spool import MIN_CHUNK_BYTES, Spool
 from lomara.transport.connection import Connection
+from lomara.transport.link_budget import TransferPriority, use_priority
 from lomara.transport.messages import GetBlob
 
 __all__ = ["nodes"]
@@ -419,3 +422,21 @@ async def test_uploads_and_cache_leave_the_shares_of_sums_within_the_budget(
         upload.cancel()
     await asyncio.gather(*uploads, return_exceptions=True)
     await spool.close()
+
+
+@pytest.mark.parametrize("max_cluster_version", [4, 5])
+@pytest.mark.parametrize("priority", TransferPriority)
+async def test_fetch_tells_a_holder_of_this_release_that_a_version_waits(
+    nodes, monkeypatch, priority, max_cluster_version
+) -> None:
+    blob = await nodes["node0"].blobs.store(DATA, 0.0, "job")
+    peers, holder = find_other_node(nodes, blob).blobs.peers, nodes["node0"].directory.workers[0]
+    holder = replace(holder, max_cluster_version=max_cluster_version)
+    send_request = mock.AsyncMock(wraps=peers.client._pool.send_request)
+    monkeypatch.setattr(peers.client._pool, "send_request", send_request)
+
+    with use_priority(priority):
+        await peers.fetch(blob, memoryview(bytearray(blob.size)), [holder], "job")
+
+    is_expected = priority is TransferPriority.PUBLICATION and max_cluster_version == 5
+    assert (b"is_awaited" in msgspec.json.encode(send_request.call_args.args[1])) == is_expected

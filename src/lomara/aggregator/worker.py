@@ -40,7 +40,9 @@ from lomara.storage.spool import Spool
 from lomara.transport.connection import Connection
 from lomara.transport.link_budget import LINK_BUDGET, TransferPriority, use_priority
 from lomara.transport.messages import (
+    AddSums,
     BlobRequest,
+    GetBlob,
     GetRange,
     PrefetchModel,
     PutPatchedBlob,
@@ -73,16 +75,14 @@ def _describe_worker(config: NodeConfig, index: int) -> link.WorkerInfo:
 
 
 def _get_order_priority(order: link.Order) -> TransferPriority:
-    is_awaited = (
-        order.is_urgent
-        if isinstance(order, link.CompactSums)
-        else not isinstance(order, link.AccumulateSums)
-    )
+    """A round's aggregation also waits for the additions that earlier orders have started."""
+    is_awaited = not isinstance(order, link.CompactSums) or order.is_urgent
     return TransferPriority.PUBLICATION if is_awaited else TransferPriority.SUM
 
 
 def _get_request_priority(request: ServerRequest) -> TransferPriority:
-    is_awaited = isinstance(request, PutStripe | PutPatchedBlob | GetRange)
+    is_awaited = isinstance(request, PutStripe | PutPatchedBlob | AddSums | GetRange)
+    is_awaited |= isinstance(request, GetBlob) and request.is_awaited
     return TransferPriority.PUBLICATION if is_awaited else TransferPriority.SUM
 
 

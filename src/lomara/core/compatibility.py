@@ -7,6 +7,7 @@ branches can be deleted together. cluster/upgrade.py converts the state when the
 """
 
 from lomara.core.state import ClusterState
+from lomara.protocol.link import WorkerInfo
 
 
 def _has_version_5(state: ClusterState) -> bool:
@@ -110,6 +111,11 @@ def bounds_model_norm(state: ClusterState) -> bool:
 def accepts_exact_statistics(state: ClusterState) -> bool:
     """Whether an `int8` update may have exact tensors, which a worker of 0.5.0 rejects."""
     return _has_version_5(state)
+
+
+def reads_fetch_priority(worker: WorkerInfo) -> bool:
+    """Whether the worker reads GetBlob.is_awaited. It changes no replicated state."""
+    return worker.max_cluster_version >= 5
 
 
 def copies_versions_as_patches(state: ClusterState) -> bool:

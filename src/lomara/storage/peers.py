@@ -14,6 +14,7 @@ from typing import Any, NamedTuple
 from msgspec.structs import replace
 
 from lomara.config import NodeConfig, get_bulk_offset
+from lomara.core.compatibility import reads_fetch_priority
 from lomara.protocol.copies import CopyRule
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.link import MIN_PEER_TIMEOUT_SECONDS, WorkerInfo
@@ -22,7 +23,7 @@ from lomara.protocol.tensors import create_hasher
 from lomara.protocol.values import Blob, create_blob_id
 from lomara.storage.copy_plan import CopyPlan
 from lomara.transport.connection import Connection
-from lomara.transport.link_budget import LINK_BUDGET
+from lomara.transport.link_budget import LINK_BUDGET, TransferPriority, get_priority
 from lomara.transport.node_client import NodeTransferClient
 
 logger = logging.getLogger(__name__)
@@ -301,7 +302,7 @@ class BlobPeers:
         follows it with record_progress.
         """
         nodes_without_copy = set() if asks_own_node else {self._config.name}
-        errors = []
+        errors, is_awaited = [], get_priority() is TransferPriority.PUBLICATION
         candidates = self.order_workers(key, workers, get_cost=lambda node: random.random())
         timeouts = ResponseTimeouts(blob, self.client.timeout_seconds)
         for index, worker in enumerate(candidates, 1):
@@ -319,7 +320,12 @@ class BlobPeers:
                 async with (
                     transfer_timeout,
                     self.client.open_blob(
-                        self.get_address(worker), blob, fetch_nodes, response_seconds
+                        self.get_address(worker),
+                        blob,
+                        fetch_nodes,
+                        response_seconds,
+                        0,
+                        is_awaited and reads_fetch_priority(worker),
                     ) as source,
                 ):
                     await receive_blob(source, blob, destination, record_progress)

@@ -157,6 +157,7 @@ class GetBlob(Request, tag="get_blob", omit_defaults=True):
     size: NonNegativeInt
     fetch_nodes: list[str] = []
     offset: NonNegativeInt = 0  # Of the first byte to send.
+    is_awaited: bool = False  # A version needs it, so the holder sends it like a publication.
 
 
 class AddSums(Request, tag="add_sums"):

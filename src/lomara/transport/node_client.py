@@ -137,12 +137,13 @@ class NodeTransferClient:
         fetch_nodes: Sequence[str] = (),
         response_seconds: float | None = None,
         offset: int = 0,
+        is_awaited: bool = False,
     ) -> AsyncIterator[Connection]:
         """Yield a connection from which the block reads the blob's bytes from `offset` to the end.
 
         response_seconds bounds the wait for the first of them.
         """
-        request = GetBlob(blob.id, blob.digest, blob.size, list(fetch_nodes), offset)
+        request = GetBlob(blob.id, blob.digest, blob.size, list(fetch_nodes), offset, is_awaited)
         async with asyncio.timeout(response_seconds):
             connection, reply = await self._pool.send_request(address, request)
         with self._pool.use(connection):
