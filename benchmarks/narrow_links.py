@@ -115,6 +115,7 @@ class Monitor:
         self._max_central_box_count = 0
         self._repair_seconds: float | None = None
         self._fault_time: float | None = None
+        self._leader = ""  # The last one that a status has named.
         self._log_counts: dict[str, int] = {}
 
     async def run(self, injector: FaultInjector, clock: WorkloadClock, record: Recorder) -> None:
@@ -122,7 +123,7 @@ class Monitor:
         sampling = asyncio.gather(self._sample_queues(), self._sample_status(injector, clock))
         try:
             await clock.sleep_until(self._arguments.at_seconds)
-            nodes = await injector.select_nodes("leader")
+            nodes = (self._leader,)
             await injector.start_fault("kill", nodes)
             record(FaultStart(clock.get_time(), "kill", nodes))
             self._fault_time = clock.get_time()
@@ -146,6 +147,7 @@ class Monitor:
             await asyncio.sleep(1.0)
             with contextlib.suppress(LomaraError):
                 status = await injector.wait_for_leader()
+                self._leader = status.leader or self._leader
                 if self._fault_time is None:
                     continue
                 box_count = sum(x.box_count for x in status.workers if x.node in NODE_HOSTS)

@@ -122,7 +122,8 @@ class Worker(IngestWorker[WorkerContext, HoldingSumWriter]):
             self._context.blobs.run_probes(self._context.link.get_cluster_time)
         )
         self._context.tasks.start(self._context.blobs.run_disk_checks())
-        self._context.tasks.start(LINK_BUDGET.run(self._list_probe_addresses))
+        budget = LINK_BUDGET.run(self._list_probe_addresses, lambda: self._context.link.is_open)
+        self._context.tasks.start(budget)
         if self._index == 0:
             self._context.tasks.start(self._context.blobs.run_scrub())
             self._context.tasks.start(self._context.blobs.watch_directory())

@@ -63,7 +63,8 @@ async def serve_coordinator(node_directory: Path, cell: int = ROOT_CELL) -> None
     app.router.add_get(LINK_PATH, partial(handle_link, driver, config))
     tasks = BackgroundTasks()
     tasks.start(follow_copy_count(driver, config))
-    tasks.start(LINK_BUDGET.run(partial(_list_probe_addresses, config)))
+    list_addresses = partial(_list_probe_addresses, config)
+    tasks.start(LINK_BUDGET.run(list_addresses, lambda: driver.leader is not None))
     tasks.start(prioritize_leader(driver, config))
     if cell == ROOT_CELL:
         app.router.add_get(CELL_LINK_PATH, partial(handle_cell_link, driver, config))

@@ -26,6 +26,7 @@ UNLIMITED_STEP_SECONDS = 0.1
 IDLE_PROBE_SECONDS = 2.0
 CONGESTED_SECONDS = 2.0  # For which the link counts as congested after an excessive queue.
 # All workers slow down at the same wall time, so that their probes see the path without a queue.
+# They also do while the leader is silent, because an election takes several round trips.
 DRAIN_INTERVAL_SECONDS = 7.0
 DRAIN_SECONDS = 0.3
 DRAIN_FACTOR = 0.25
@@ -96,6 +97,7 @@ class LinkBudget:
     def __init__(self) -> None:
         self._rate = LinkRate()
         self._probe = QueueProbe()
+        self.is_draining = False
         self._sample = QueueSample(0.0, 0.0, -math.inf)
         self._transfers: dict[tuple[socket.socket, bool], _Transfer] = {}
         self._weights = {True: 0, False: 0}  # Of those, by is_outgoing.
@@ -141,7 +143,9 @@ class LinkBudget:
                 self._limit_transfer(transfer)
         return transfer
 
-    async def run(self, list_addresses: Callable[[], Collection[str]]) -> None:
+    async def run(
+        self, list_addresses: Callable[[], Collection[str]], has_leader: Callable[[], bool]
+    ) -> None:
         """list_addresses returns the argument of set_peers."""
         tasks, step_time = BackgroundTasks(), time.monotonic()
         probe_time = pruning_time = -math.inf
@@ -151,6 +155,8 @@ class LinkBudget:
                 seconds = LIMITED_STEP_SECONDS if self._rate.is_limited else UNLIMITED_STEP_SECONDS
                 await asyncio.sleep(seconds if self._probe.paths else IDLE_PROBE_SECONDS)
                 previous_time, step_time = step_time, time.monotonic()
+                is_drain_time = time.time() % DRAIN_INTERVAL_SECONDS < DRAIN_SECONDS
+                self.is_draining = is_drain_time or not has_leader()
                 self.run_step(step_time, step_time - previous_time)
                 if self._transfers or step_time >= probe_time + IDLE_PROBE_SECONDS:
                     probe_time = step_time
@@ -179,7 +185,7 @@ class LinkBudget:
         rate.record_throughput(max(byte_counts.values()), seconds)
         if weight and (sample := self._probe.get_sample(now)):
             self._sample = sample
-            rate.update_rate(now, sample, weight, is_used and not _is_draining())
+            rate.update_rate(now, sample, weight, is_used and not self.is_draining)
         rate.release_if_due(now)
         if rate.is_limited:
             for transfer in self._transfers.values():
@@ -199,7 +205,7 @@ class LinkBudget:
         microseconds = min(info.min_round_trip_microseconds, info.round_trip_microseconds)
         base_seconds = max(microseconds / 1e6, sample.base_seconds)
         window_bytes = transfer.bytes_per_second * (base_seconds + rate.target_seconds)
-        window_bytes *= DRAIN_FACTOR if _is_draining() else 1.0
+        window_bytes *= DRAIN_FACTOR if self.is_draining else 1.0
         limit = max(window_bytes, MIN_WINDOW_SEGMENT_COUNT * info.segment_bytes)
         level, option = socket.IPPROTO_TCP, socket.TCP_WINDOW_CLAMP
         if transfer.is_outgoing:
@@ -208,10 +214,6 @@ class LinkBudget:
         with contextlib.suppress(*_CLOSED_ERRORS):
             transfer.socket.setsockopt(level, option, int(min(limit, _MAX_OPTION_VALUE)))
             self._limited_sockets.add(transfer.socket)
-
-
-def _is_draining() -> bool:
-    return time.time() % DRAIN_INTERVAL_SECONDS < DRAIN_SECONDS
 
 
 LINK_BUDGET = LinkBudget()  # Of this process. Only a node's workers and coordinators run it.
