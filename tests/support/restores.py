@@ -33,7 +33,7 @@ from lomara.runtime.toml import save_toml
 
 
 class Deployment:
-    is_leader = is_active = True  # The recorders use this object as their Driver and its Term.
+    is_leader = is_serving = True  # The recorders use this object as their Driver and its Term.
 
     def __init__(self, root: Path) -> None:
         self.root = root

@@ -2,7 +2,6 @@
 
 import math
 import socket
-from types import SimpleNamespace
 
 import pytest
 
@@ -124,10 +123,7 @@ def get_window(stream):
     return stream.get_extra_info("socket").getsockopt(socket.IPPROTO_TCP, socket.TCP_WINDOW_CLAMP)
 
 
-async def test_sockets_are_limited_by_priority_from_a_queue_until_the_release(
-    create_stream, monkeypatch
-):
-    monkeypatch.setattr(link_budget, "time", SimpleNamespace(time=lambda: 1.0))
+async def test_sockets_are_limited_by_priority_from_a_queue_until_the_release(create_stream):
     budget, streams = LinkBudget(), [create_stream() for _ in range(4)]
     version, total, repair, upload = streams
     local = create_stream("127.0.0.1")
@@ -154,6 +150,9 @@ async def test_sockets_are_limited_by_priority_from_a_queue_until_the_release(
     assert get_pacing_rate(total) == pytest.approx(4 * get_pacing_rate(repair), rel=0.01)
     assert get_window(upload) == pytest.approx(10**8 * 0.061, rel=0.02)
     assert get_pacing_rate(local) == -1
+    budget.is_draining = True
+    run_steps(1.5, 0.001)
+    assert get_window(upload) < 10**8 * 0.061 / 2
 
     run_steps(2.0 + RELEASE_SECONDS, 0.001)
     assert budget._rate.bytes_per_second == math.inf
