@@ -176,7 +176,9 @@ class Gateway(Worker):
                 self._sums.withdraw_update(lease_id)
             case link.AnswerBox(answer):
                 self._sums.withdraw_update(answer.lease)
-            case link.Directory() | link.WelcomeBox() | link.DisconnectBox() | link.SendSlices():
+            case link.Directory():
+                self._sums.set_directory(order)
+            case link.WelcomeBox() | link.DisconnectBox() | link.SendSlices():
                 pass
             case link.SendReports():  # A hint, which a real gateway ignores too.
                 pass
