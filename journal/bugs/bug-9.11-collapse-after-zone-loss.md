@@ -2,5 +2,5 @@
 
 - **Found by** the review of release 0.5.0, by models.
 - **Symptom and cause.** Those of K18 and K19: transfers cost the quorum, and slow receipts add sums.
-- **Fix.** Open. [A run on faster links](../where-the-time-goes.md) finished, with no change of the code.
-- **Tests.** The strict xfail of K18, in [the index](../open-bugs.md).
+- **Fix.** [The link budget](../narrow-links.md) keeps the quorum in a scaled run, and boxes stay with their gateways. The bug is open until a run at full size shows that.
+- **Tests.** `faults/test_queued_links.py`, `transport/test_link_budget.py` and `aggregator/test_fallback_limit.py`.

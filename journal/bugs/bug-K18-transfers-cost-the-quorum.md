@@ -1,11 +1,12 @@
 # K18 Transfers on a coordinator's link cost the quorum
 
-Open. Recorded by the developers, who are models. It breaks the promise of progress while messages are delayed, for seconds at a time.
+Fixed by [the link budget and a leader that outlasts an election](../narrow-links.md), which also has the cost. Recorded by the developers, who are models.
+It broke the promise of progress while messages were delayed, for seconds at a time.
 No run lost an update.
 
 In the default layout etcd shares a link with the transfers, and a queue of 0.4 s starts an election. See faults.md and scale.md.
 
-The runs below had three nodes in network namespaces on one busy machine, four agents and a 20 MB model. Each node's link had 40 Mbit/s and
+The earlier attempts below had three nodes in network namespaces on one busy machine, four agents and a 20 MB model. Each node's link had 40 Mbit/s and
 room for a queue of 1.5 s, inward unless stated. Each cell is one run of 70 s, so only large differences count.
 
 | Attempt | TCP | Longest queue, s | Leader | Versions |
@@ -31,4 +32,4 @@ None was kept.
 
 At full size, the two survivors of a zone's loss lost the quorum again and again, and the fleet's work collapsed: see [full-size.md](../full-size.md).
 
-`--separate-coordinators` avoids the problem. `faults/test_queued_links.py` is a strict xfail. It delays all links equally, so pacing would need another test.
+The tests are `faults/test_queued_links.py`, which was a strict xfail, and `transport/test_link_budget.py`.

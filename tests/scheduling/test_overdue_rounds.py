@@ -8,6 +8,7 @@ from support.task_changes import change_task, set_capacity
 
 from lomara.leadership.controller import Controller
 from lomara.protocol.box import PrivacyRules
+from lomara.scheduling.jobs import JobState
 
 
 def test_round_gets_the_box_that_only_a_contributors_min_boxes_requires():
@@ -50,3 +51,17 @@ def test_round_gets_enough_simultaneous_leases_for_a_sum(min_sum_size, lease_cou
         site.state.time += 1
 
     assert len(site.get_job().leases) == lease_count
+
+
+@pytest.mark.parametrize("max_staleness", [0, 1])
+def test_lone_lease_of_a_pooled_site_leaves_its_partners_missing(max_staleness):
+    """An asynchronous job that is ahead of its share gets only the leases that its round lacks."""
+    site = Site(3, "abcde")
+    site.submit(min_updates=1, max_staleness=max_staleness)
+    site.advance(119)
+    site.grant("a")
+    job = JobState(site.get_job(), site.state.time)
+
+    job.update_times(site.state)
+
+    assert job.count_missing_updates() == 3

@@ -179,8 +179,7 @@ class JobState:
             if uploads and max(state.gateway_sites.values(), default=1) > 1:
                 boxes = boxes | {lease.box for lease in list_blocked_leases(state, job)}
             self.uploaded_boxes = {x: time for x, time in uploads if time > now and x not in boxes}
-        is_overdue = self.is_synchronous and now > self.end_time
-        self._partner_count = _count_sum_partners(state, job) if is_overdue else 0
+        self._partner_count = _count_sum_partners(state, job) if now > self.end_time else 0
         self.version_time = self.open_time if job.sealed_round else self.end_time
         due_time = max(now, self.end_time)
         later_round_count = spec.max_staleness - (job.sealed_round is not None)
