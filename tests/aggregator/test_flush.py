@@ -96,7 +96,8 @@ def test_small_update_waits_longer(fields: dict, now: float, expected_seconds: f
     ticket = create_ticket(upload_bytes=MAX_SMALL_UPDATE_BYTES, **fields)
     rule.expect_update(ticket, 50.0)
 
-    assert rule.get_hold_seconds(ticket, now, 0) == pytest.approx(expected_seconds)
+    hold_seconds = rule.get_hold_seconds(ticket, now, 0, rule.get_start_time(ticket.lease))
+    assert hold_seconds == pytest.approx(expected_seconds)
 
 
 def test_small_update_waits_no_longer_after_its_round_or_in_a_drain() -> None:
@@ -104,6 +105,6 @@ def test_small_update_waits_no_longer_after_its_round_or_in_a_drain() -> None:
     rule.expect_update(create_ticket("newer:1", due_time=600.0))
     rule.expect_update(ticket, 0.0)
 
-    assert rule.get_hold_seconds(ticket, 400.0, 0) == 10.0
+    assert rule.get_hold_seconds(ticket, 400.0, 0, 0.0) == 10.0
     rule.is_draining = True
-    assert rule.get_hold_seconds(ticket, 100.0, 0) == 10.0
+    assert rule.get_hold_seconds(ticket, 100.0, 0, 0.0) == 10.0

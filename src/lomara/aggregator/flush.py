@@ -61,6 +61,10 @@ class FlushRule:
             self._expected[ticket.lease] = (key, ticket.deadline, now)
             self._expected_counts[key] += 1
 
+    def get_start_time(self, lease_id: str) -> float:
+        """Return the time of the lease's first transfer, or infinity unless it is expected."""
+        return self._expected[lease_id][2] if lease_id in self._expected else math.inf
+
     def forget_update(self, lease_id: str) -> SumKey | None:
         """The update has arrived or never will. Return its key, if it was expected."""
         if lease_id not in self._expected:
@@ -84,10 +88,12 @@ class FlushRule:
         """Whether to stop trying to store the lease's update."""
         return now > ticket.expiry_time + self._clock.to_cluster_seconds(_STORE_GRACE_SECONDS)
 
-    def get_hold_seconds(self, ticket: Ticket, now: float, waiting_count: int) -> float:
+    def get_hold_seconds(
+        self, ticket: Ticket, now: float, waiting_count: int, start_time: float = math.inf
+    ) -> float:
         """Return how long the lease's update may wait with waiting_count others, or less than 0.
 
-        Call it before forget_update.
+        start_time is the result of get_start_time.
         """
         size = ticket.model.size
         store_seconds = self._clock.to_cluster_seconds(
@@ -105,11 +111,10 @@ class FlushRule:
             hold_seconds = min(hold_seconds, spare_seconds - add_seconds)
         # The lease's deadline can be the instant at which the update becomes stale.
         hold_seconds = min(hold_seconds, self._max_hold_seconds, ticket.deadline - end_time)
-        expected = self._expected.get(ticket.lease)
-        if expected is None or self.is_draining or ticket.upload_bytes > MAX_SMALL_UPDATE_BYTES:
+        if start_time > now or self.is_draining or ticket.upload_bytes > MAX_SMALL_UPDATE_BYTES:
             return hold_seconds
         # After its own round, an update without a receipt keeps its box from the next version.
         spare_seconds = min(ticket.due_time, ticket.deadline) - end_time - add_seconds
-        max_seconds = min(SMALL_UPDATE_HOLD_SECONDS, now - expected[2])
+        max_seconds = min(SMALL_UPDATE_HOLD_SECONDS, now - start_time)
         extended_seconds = min(max_seconds, _SMALL_UPDATE_HOLD_FRACTION * spare_seconds)
         return max(hold_seconds, extended_seconds) if spare_seconds > 0 else hold_seconds

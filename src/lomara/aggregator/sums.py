@@ -234,10 +234,10 @@ class SumWriter:
         answer = asyncio.get_running_loop().create_future()
         self._members[ticket.lease] = SpooledUpdate(ticket, layout, slot, digest, answer)
         context, key = self._context, ticket.sum_key
-        hold_seconds = self._rule.get_hold_seconds(
-            ticket, context.link.get_cluster_time(), self._committer.count_waiting_updates(key)
-        )
+        now, start_time = context.link.get_cluster_time(), self._rule.get_start_time(ticket.lease)
         self._rule.forget_update(ticket.lease)
+        waiting_count = self._committer.count_waiting_updates(key)
+        hold_seconds = self._rule.get_hold_seconds(ticket, now, waiting_count, start_time)
         flush_time = self._compute_flush_time(context.cluster_clock.to_real_seconds(hold_seconds))
         self._committer.add_update(key, update, flush_time)
         self._start_batches(key)

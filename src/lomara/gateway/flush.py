@@ -119,7 +119,9 @@ class GatewayFlushRule(FlushRule):
         real_seconds += (waiting_count + 1) * size * self._add_seconds_per_byte
         return max(MIN_DELIVERY_SECONDS, DELIVERY_MARGIN_FACTOR * real_seconds)
 
-    def get_hold_seconds(self, ticket: Ticket, now: float, waiting_count: int) -> float:
+    def get_hold_seconds(
+        self, ticket: Ticket, now: float, waiting_count: int, start_time: float = math.inf
+    ) -> float:
         size, deadlines = ticket.model.size, self._list_deadlines(ticket)
         real_seconds = self._estimate_delivery_seconds(ticket, waiting_count)
         if self.is_last_round(ticket):
