@@ -44,6 +44,7 @@ A file describes the commit that it names, and [the docs](../docs/architecture.m
 - [The cost of a small update](update-cost.md)
 - [Inline leases](inline-leases.md)
 - [The regression of small leases, and what else a lease costs](small-lease-cost.md)
+- [A worker's CPU time for each update](worker-cost.md)
 - [Short rounds of fast boxes](short-rounds.md)
 - [A short round with one commit](one-commit-rounds.md)
 - [A gateway's CPU time, and direct I/O in the spool](spool-direct-io.md)
