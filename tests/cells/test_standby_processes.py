@@ -6,14 +6,16 @@ import contextlib
 import aiohttp
 import msgspec
 import pytest
-from api.test_worker_link import LinkedWorker
 
+from lomara.aggregator.clock import ResponsiveClock
+from lomara.aggregator.discovery import create_link_settings
+from lomara.aggregator.link import LeaderLink
 from lomara.config import COORDINATOR_PORT, load_node_config
 from lomara.coordinator.api.local_handlers import PROBE_PATH, Probe
 from lomara.coordinator.replication.standby import MIN_BOX_COUNT
 from lomara.deployment.local import LocalCluster
 from lomara.protocol.box import Capacity, Hello
-from lomara.protocol.link import BoxJoined, WelcomeBox
+from lomara.protocol.link import BoxJoined, WelcomeBox, WorkerInfo
 from lomara.runtime.concurrency import run_with_background
 from lomara.simulation.faults.injector import assign_sites
 from lomara.testing.waiting import wait_until_async
@@ -24,18 +26,34 @@ TIMEOUT_SECONDS = 120
 CAPACITY = Capacity(1, 4.0, 20.0, 50.0, ("data",), ("trainer",))
 
 
-async def join_boxes(config):
-    worker, welcomes = LinkedWorker(config), set()
+class JoiningWorker:
+    def __init__(self, config):
+        self._info = WorkerInfo(f"{config.name}/1", config.name, "", "", "", 0)
+        self._clock = ResponsiveClock()
+        self._link = LeaderLink(create_link_settings(config), self._clock, self)
+        self._connections = set(range(MIN_BOX_COUNT))  # Of the boxes without a welcome.
 
-    def send_joins(is_new_session):
-        for index in set(range(MIN_BOX_COUNT)) - welcomes:
+    def get_info(self):
+        return self._info
+
+    def get_credits(self):
+        return None
+
+    def get_aggregating_round_ids(self):
+        return ()
+
+    def on_link_opened(self, is_new_session):
+        for index in self._connections:
             hello = Hello(1, f"box{index}", "north", CAPACITY, [], [])
-            worker.link.send_report(BoxJoined(index, hello))
+            self._link.send_report(BoxJoined(index, hello))
 
-    worker.on_link_opened = send_joins
-    worker.on_order = lambda x: welcomes.add(x.connection) if type(x) is WelcomeBox else None
-    has_all_welcomes = wait_until_async(lambda: len(welcomes) == MIN_BOX_COUNT, TIMEOUT_SECONDS)
-    await run_with_background(has_all_welcomes, worker.clock.run(), worker.link.run())
+    def on_order(self, order):
+        if isinstance(order, WelcomeBox):
+            self._connections.discard(order.connection)
+
+    async def join_boxes(self):
+        welcomes = wait_until_async(lambda: not self._connections, TIMEOUT_SECONDS)
+        await run_with_background(welcomes, self._clock.run(), self._link.run())
 
 
 async def wait_for_roles(config, expected_roles):
@@ -61,7 +79,7 @@ async def test_passive_follower_becomes_the_standby_while_the_leader_lives(tmp_p
     with LocalCluster.create(tmp_path / "cluster", cell_count=2) as cluster:
         assign_sites(cluster, {"north": 1})
         config = load_node_config(cluster.directory.get_node_directory("node0"), 1)
-        await join_boxes(config)
+        await JoiningWorker(config).join_boxes()
         names = await wait_for_roles(config, ["leader", "passive", "standby"])
 
         cluster.kill_nodes([names["standby"]])
