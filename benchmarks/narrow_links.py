@@ -33,8 +33,8 @@ from lomara.simulation.faults.injector import FaultInjector
 from lomara.simulation.workload import Scale, find_workload
 from lomara.verification.history import FaultStart, Recorder
 
-NODE_HOSTS = {f"node{index}": f"10.77.{index}.2" for index in range(3)}
-HOSTS = NODE_HOSTS | {"fleet": "10.77.9.2"}  # The fleet's has the boxes, gateways and driver.
+NODE_HOSTS = {f"node{index}": f"198.18.{index}.2" for index in range(3)}
+HOSTS = NODE_HOSTS | {"fleet": "198.18.9.2"}  # The fleet's has the boxes, gateways and driver.
 PREFIX_VARIABLE = "NARROW_LINKS_PREFIX"  # Of the namespaces' names. Set inside the fleet's.
 SAMPLE_SECONDS = 0.4
 LOG_TEXTS = {

@@ -2,9 +2,9 @@
 
 - **Found by** the review of release 0.5.0, by models.
 - **Symptom.** It was [lost twice without a fault](../full-size.md#the-second-attempt), and pausing 200 tasks delayed versions by 48 s.
-- **Cause.** Not known.
-- **Fix.** Open. That size has not been run since admission changed.
-- **Tests.** None.
+- **Cause.** In a later run, all three etcd members defragmented within 3 s in the drain, and had no quorum for over 11 s. The loss while the boxes first connected is unexplained.
+- **Fix.** Members defragment in turns, and only while all of them vote. The bug is open until a run at full size shows that.
+- **Tests.** `consensus/test_maintenance_turns.py`.
 
 The coordinators' load after a reconnection or a restart is now bounded by [a window for joins](../joins.md) and [one standby for each cell](../standby.md).
 `tests/aggregator/test_report_queue.py`, `tests/deterministic/test_standby.py` and `tests/cells/test_standby_processes.py` test them. A cell that loses its leader and its standby together fails over in about 12 s.

@@ -11,7 +11,7 @@ from lomara.protocol.box import SiteGateways
 from lomara.protocol.reconnection import FALLBACK_LIMIT_MESSAGE, LINK_RESET_MESSAGE
 
 GATEWAY = "site@gateway:7500"
-WORKERS = ["node0:7410", "node1:7410", "node2:7410"]
+WORKERS = ["worker0.example:7410", "worker1.example:7410", "worker2.example:7410"]
 
 
 async def test_gateway_is_not_contacted_before_its_authority_is_known(monkeypatch):

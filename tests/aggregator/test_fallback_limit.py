@@ -34,7 +34,7 @@ def count_admitted_boxes(service, site):
 
 
 def test_node_admits_a_burst_and_then_a_rate():
-    service, clock = create_service("node0:7411")
+    service, clock = create_service("worker0.example:7411")
     clock.get_time.return_value = 0.0
     assert count_admitted_boxes(service, "north") == pytest.approx(FALLBACK_BURST_COUNT, abs=1)
     assert count_admitted_boxes(service, "south") == BOX_COUNT

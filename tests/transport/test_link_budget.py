@@ -127,7 +127,7 @@ async def test_sockets_are_limited_by_priority_from_a_queue_until_the_release(cr
     budget, streams = LinkBudget(), [create_stream() for _ in range(4)]
     version, total, repair, upload = streams
     local = create_stream("127.0.0.1")
-    budget.set_peers(["node:1", "127.0.0.1:1"])
+    budget.set_peers(["peer.example:1", "127.0.0.1:1"])
     (path,) = budget._probe.paths.values()
     for stream, priority in zip(streams, TransferPriority, strict=False):
         with use_priority(priority):
