@@ -46,6 +46,12 @@ Two processes of one node received 12 sums, a repair, and from the sixth to the 
 | 100 Mbit/s; 1.5 s; BBR | No | 100% | 0.20 s | 0 | 25% |
 | | Yes | 99% | 0.10 s | 0 | 42% |
 
+With the final version, the publication got 46% at 15 Mbit/s, but 40%, 8% and 4% in three runs at 400 Mbit/s. The sums yield only to a sender that adds to the queue, and Cubic
+probably grows a new connection slowly behind a standing one; without the budget it got 0%. Those runs used 69% to 75% of the link, as did one without the budget, on a busier host.
+
+Without a bottleneck nothing was limited: 6.1 and 4.0 GB/s with the budget, and 5.3 and 5.1 without, which is within that host's noise. After congestion, a process that was
+nearly idle needs up to 2 s, by calculation, to grow from the least rate to 250 MB/s.
+
 The first burst still reached 0.86 s at 15 Mbit/s, because TCP cannot take back a window. So limits stay on idle connections for 60 s, and the leader must outlast an election.
 
 | Wrong guess | What happened |
