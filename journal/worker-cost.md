@@ -26,7 +26,8 @@ and `consortium` had `--fleet-scale 0.25 --size-scale 0.002 --time-scale 4 --wor
 | All | 7.75 | 4.95 | 4.99 |
 | The fleet | 6.35 | 5.48 | 4.21 |
 
-Against the fleet, `national` fell by 26%. **The difference from `bench ingest` is the sums:** one costs about 10 ms whatever its size, and 200 tasks leave 2.5 updates for each. The rest is a cold CPU cache.
+Against the fleet, `national` fell by 26%. A later pair with all changes and no sampler gave 5.93 and 3.13 ms, beside fleets of 6.56 and 4.48: 23%.
+**The difference from `bench ingest` is the sums:** one costs about 10 ms whatever its size, and 200 tasks leave 2.5 updates for each. The rest is a cold CPU cache.
 A heartbeat takes 36 µs in a loop, and about 110 µs in a worker.
 
 ## Changes
@@ -50,6 +51,7 @@ A heartbeat takes 36 µs in a loop, and about 110 µs in a worker.
 ## The 79 kB workload
 
 Whole runs of `consortium` with the options above, cut to 400 s and with `--drain-seconds 40`, alternating. "Before" is the same commit without these changes. Each kept every promise that it evaluated, which excludes the share.
+One pair of runs of `tests/grouping/families.toml` had a `worst_share` of 0.945 before and 0.944 after. Its 80 boxes test the hold, and not the batches.
 
 | | Before | After |
 | --- | --- | --- |
