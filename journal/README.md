@@ -27,6 +27,7 @@ A file describes the commit that it names, and [the docs](../docs/architecture.m
 - [One replaying follower for each cell](standby.md)
 - [Joins and departures go behind results](joins.md)
 - [The national workload at full size](national.md)
+- [The root's cost for each update and each change](root-cost.md)
 - [Credits](credits.md)
 - [Admission, and a slow leader](admission.md)
 - [Headroom on separate machines](headroom.md)
