@@ -35,9 +35,18 @@ The orders' step also gained from a bound of 20,000 sums and updates in one plan
 Only additions had been coalesced. Now every change is, with the same timer. A paused job stays in the plan with no entitlement. A removed one is closed in the dispatcher, and the entitlements stand still until the restart.
 A cell repeats its sample of the boxes only if they have changed: at once by over 3%, and otherwise after up to 15 s.
 
-`python benchmarks/root_lag.py --coordinators 1 --cells 4 --fleet-scale 0.025 --round-seconds 30`, in three alternating pairs:
+`python benchmarks/root_lag.py --coordinators 1 --cells 4 --fleet-scale 0.025 --round-seconds 30`, in three alternating pairs, and a further run of the new code:
 
-TABLE
+| | Before | After |
+| --- | --- | --- |
+| 200 pauses, s | 18.3, 15.8, 17.1 | 6.2, **19.2**, 7.7, 3.9 |
+| Longest lag meanwhile, s | 2.4, 2.2, 4.2 | 1.6, **4.5**, 1.6, 1.1 |
+| CPU of the root's leader in those 19 s, s | 16.1, 16.8, 16.1 | 12.7, 16.2, 13.9, 12.2 |
+| 200 resumptions, s | 8.8, 5.0, 6.6 | 6.4, **18.4**, 4.8, 4.4 |
+| Leases in their phase of 10 s | 14,469, 13,982, 14,772 | 26,083, 18,242 in 18 s, 25,378, 26,887 |
+| 200 submissions, s | 5.9, 4.9, 11.3 | 6.0, 6.3, 5.3, 4.9 |
+
+The second run of the new code is unexplained. Its lag reached 6.0 s in the resumptions, and three cells did not answer its last status request. No other run had an election.
 
 In the simulator at full size, with 8 pauses a second, the root planned for 3.2 and 3.8 s of each 5 s, against 5.1 s before and 1.5 s without pauses. The gains of the timer and of the samples were not separated.
 

@@ -8,3 +8,5 @@
 
 The coordinators' load after a reconnection or a restart is now bounded by [a window for joins](../joins.md) and [one standby for each cell](../standby.md).
 `tests/aggregator/test_report_queue.py`, `tests/deterministic/test_standby.py` and `tests/cells/test_standby_processes.py` test them. A cell that loses its leader and its standby together fails over in about 12 s.
+
+Pauses now [share the plan's restarts](../root-cost.md), and a slow leader no longer resigns. `tests/leadership/test_large_clusters.py` and `tests/api/test_isolation.py` test that.
