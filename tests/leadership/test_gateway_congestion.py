@@ -1,11 +1,13 @@
 """Slow receipts withhold a site's leases, instead of adding sums or uploads to the centre."""
 
 import itertools
+from collections import Counter
 
 import pytest
+from msgspec.structs import replace
 from support.leader import Leader
 
-from lomara.core.commands import ChangeTask, MoveLease, SubmitTask
+from lomara.core.commands import ChangeTask, MoveLease, SetWeight, SubmitTask
 from lomara.core.leases.lifecycle import find_lease
 from lomara.leadership import gateway_leases
 from lomara.leadership.gateway_leases import GatewayLeases
@@ -39,7 +41,7 @@ class Consortium(Leader):
         return Blob(blob_id, "digest", UPDATE_BYTES, ["a", "b"])
 
     def start_gateway(self, site, name, update_count):
-        node, spool_bytes = f"{site}/{name}", update_count * self.job.upload_bytes
+        node, spool_bytes = f"{site}/{name}", round(update_count * self.job.upload_bytes)
         info = link.WorkerInfo(f"{node}/0", node, "", "", "", spool_bytes, site=site)
         self.sessions[node] = self.controller.connect(link.LinkHello(info, None, 0.0))
 
@@ -110,6 +112,26 @@ def test_full_spool_withholds_leases_only_at_its_own_site():
     leader.send_sum(own_leases)
     leader.store_sum(own_leases)
     assert len(leader.collect_grants(7)) == 5
+
+
+@pytest.mark.parametrize("update_bytes", [1000, 10**6])
+def test_withheld_job_leaves_its_boxes_only_to_one_that_cannot_take_its_spool(update_bytes):
+    leader = start_site(gateway_count=1, update_count=2.9, box_count=0)
+    leader.controller.apply(SetWeight("task", "job", 1000.0))
+    spec = replace(leader.state.tasks["job"].spec, name="small")
+    info = ModelInfo(update_bytes, update_bytes // 4, 1.0)
+    leader.controller.apply(SubmitTask(spec, info, leader.create_blob()))
+    leader.join_boxes("site/first", 40)
+
+    leases = leader.collect_grants(2)
+
+    assert list_workers(leases) == ["site/first/0"]
+    counts = Counter(find_lease(leader.state, lease.lease).job for lease in leases)
+    assert counts["job"] == 2
+    if update_bytes == 1000:
+        assert counts["small"] == 38
+    else:  # Nine would fill the spool.
+        assert counts["small"] <= 4
 
 
 @pytest.mark.parametrize(

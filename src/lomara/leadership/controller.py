@@ -431,12 +431,11 @@ class Controller:
                 if isinstance(decision, PreemptLease) and should_stop():
                     break
                 continue
-            job = state.jobs[decision.job]
+            job, box = state.jobs[decision.job], state.boxes[decision.box]
             upload_worker = self._choose_upload_worker(job, decision)
-            if upload_worker is None and self._pools.is_limited_by_site(
-                job, state.boxes[decision.box]
-            ):
+            if upload_worker is None and self._pools.is_limited_by_site(job, box):
                 # One site's spool must not defer the job at the others.
+                scheduler.request_substitute(self._pools.compute_max_substitute_bytes(job, box))
                 withheld_count += 1
                 if withheld_count > MAX_SKIPPED_BOX_COUNT and should_stop():
                     break

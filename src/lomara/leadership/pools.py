@@ -80,6 +80,17 @@ class WorkerPools:
         workers = router.pool.values() if router else ()
         return any(job.upload_bytes <= worker.info.spool_bytes for worker in workers)
 
+    def compute_max_substitute_bytes(self, job: Job, box: Box) -> int:
+        """Return the largest update of a job that may use `box` while `job` waits for spool.
+
+        Even on every box of the site, it holds no more spool than `job`, so it cannot starve that.
+        """
+        router, leases = self._find_site_router(box), self._ledger.gateway_leases
+        pool = router.pool if router else {}
+        lease_count = sum(leases.count_leases(name, job) for name in pool)
+        box_count = sum(len(worker.boxes) for worker in pool.values())
+        return lease_count * job.upload_bytes // max(1, box_count)
+
     def get_withheld_job_names(self) -> Collection[str]:
         """Return the jobs that have recently lacked a gateway's spool at some site."""
         return self._withheld_times.keys()

@@ -124,6 +124,7 @@ class BoxState(Struct, eq=False):
     evaluation_jobs: dict[str, None] = {}  # The names of those that may have one pending for it.
     # When it has earned back the time that it has spent on finished tasks' evaluations.
     allowance_refill_time: float = 0.0
+    max_upload_bytes: float = math.inf  # Finite only in the decision after a withheld grant.
 
     def is_available(self, job: JobState) -> bool:
         is_used = self.box.name in job.job.contributors or self.box.name in job.job.leases

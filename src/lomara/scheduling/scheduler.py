@@ -12,7 +12,7 @@ from lomara.scheduling import lag, policy
 from lomara.scheduling.contention import update_contention
 from lomara.scheduling.delays import plan_delays
 from lomara.scheduling.dispatch import Decision, Dispatcher
-from lomara.scheduling.fleet import BoxTime
+from lomara.scheduling.fleet import BoxState, BoxTime
 from lomara.scheduling.idle_slots import list_upcoming_jobs
 from lomara.scheduling.jobs import JobState
 from lomara.scheduling.last_starts import list_last_start_jobs
@@ -63,6 +63,7 @@ class Scheduler(SchedulingObserver):
         super().__init__(state, report_error)
         self._restart_timer = ScanTimer(state, RESTART_SECONDS_PER_JOB, MAX_RESTART_SECONDS)
         self._deferred_jobs: list[JobState] = []
+        self._max_substitute_bytes = 0  # Of the box that is being visited.
         self._refresh_time = self._next_sample_time = state.time
         self._refreshed_change_count = 0
         self._exposure_seconds = 0.0  # Recent slot-seconds, in which _vanished_slot_count vanished.
@@ -142,8 +143,11 @@ class Scheduler(SchedulingObserver):
         decide, idle_visit_count = self._dispatcher.decide, 0
         for box in queue.iterate(self.jobs.values(), now):
             decisions = decide(box, now) if box and box.is_online else ()
+            self._max_substitute_bytes = 0
             yield from decisions
             if box:
+                if self._max_substitute_bytes:
+                    yield from self._decide_substitutes(box, now)
                 queue.record_visit(box, not decisions, now)
             if decisions:
                 continue
@@ -192,6 +196,16 @@ class Scheduler(SchedulingObserver):
         state.is_deferred = True
         self._deferred_jobs.append(state)
         self._dispatcher.update_job(state, self.state.time)
+
+    def request_substitute(self, max_upload_bytes: int) -> None:
+        """The leader withheld a grant. Decide its box again, for jobs with at most that update."""
+        self._max_substitute_bytes = max_upload_bytes
+
+    def _decide_substitutes(self, box: BoxState, now: float) -> list[Decision]:
+        box.max_upload_bytes = self._max_substitute_bytes
+        decisions = self._dispatcher.decide(box, now)
+        box.max_upload_bytes = math.inf
+        return decisions
 
     def set_lease_limits(self, limits: dict[str, int]) -> None:
         """Replace the most leases of each job that the servers can take."""

@@ -71,6 +71,8 @@ def create_offer(box: BoxState, job: JobState, now: float) -> Work | None:
     capacity, spec, slot_count = box.capacity, job.job.spec, job.count_lease_slots(box.capacity)
     if slot_count < job.least_slot_count or job.declared_uplink > capacity.uplink_mbps:
         return None
+    if job.job.upload_bytes > box.max_upload_bytes:
+        return None
     if spec.min_sites > 1 and job.needs_other_site(box.box.site, now):
         return None
     if box.failures and now < box.failures.get(job.job.name, (0, now))[1]:
