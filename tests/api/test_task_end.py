@@ -16,6 +16,7 @@ from lomara.protocol.api import ShareStatus, TaskDetail
 def get_detail(scenario):
     call = SimpleNamespace(
         state=scenario.state,
+        envelope=SimpleNamespace(operation="get_task", root_operation=""),
         get_task=lambda: scenario.state.tasks["task"],
         decode_cell_answers=lambda _: [],
         controller=SimpleNamespace(

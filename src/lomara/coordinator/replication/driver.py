@@ -231,6 +231,7 @@ class Driver:
             if self._resignation_timer:
                 self._resignation_timer.cancel()
             self._leader = self._term = self._resignation_timer = None
+            self._log.on_quorum_lost = lambda: None  # The term refers to the discarded state.
 
     def _must_replay(self) -> bool:
         return self.standby.must_replay(self.is_current_follower, asyncio.get_running_loop().time())
