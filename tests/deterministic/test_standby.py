@@ -9,6 +9,7 @@ import pytest
 from deterministic.cluster import Cluster, run_seed
 from deterministic.environment import Machine
 from lomara.coordinator.replication import snapshots, standby
+from lomara.core.commands import SetDraining
 from lomara.protocol.errors import LomaraError
 from lomara.runtime.files import lock_directory
 
@@ -279,5 +280,18 @@ def test_follower_replays_while_a_gateway_keeps_asking_it_for_a_leader():
                 driver.standby.record_gateway_request("north", asyncio.get_running_loop().time())
                 await asyncio.sleep(interval)
             assert driver.is_passive == is_passive
+
+    run_scenario(scenario)
+
+
+def test_passive_follower_becomes_the_standby_again_after_its_drain_is_undone():
+    async def scenario(cluster):
+        (name,) = cluster.list_replaying_followers()
+        leader = cluster.drivers[cluster.store.leader]
+        for is_draining in (True, False):
+            await leader.execute(SetDraining(name, is_draining))
+            await asyncio.sleep(SETTLING_SECONDS)
+            (standby_name,) = cluster.list_replaying_followers()
+            assert (standby_name == name) != is_draining
 
     run_scenario(scenario)

@@ -390,9 +390,14 @@ class LocalHandlers:
         return {site for probe in probes.values() for site in probe.unlinked_sites}
 
     async def list_followers(self) -> dict[str, bool]:
-        """Return whether each one lags."""
+        """Return whether each one lags, so that a handover should wait for it."""
         probes = await self._collect_probes()
-        return {name: x.is_lagging for name, x in probes.items() if x.role == "follower"}
+        return {
+            name: probe.is_lagging
+            and not (probe.follower_report and probe.follower_report.is_ranked_by_resignation)
+            for name, probe in probes.items()
+            if probe.role == "follower"
+        }
 
     async def collect_follower_reports(self) -> FollowerReports:
         probes = await self._collect_probes()

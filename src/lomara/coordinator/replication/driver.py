@@ -284,7 +284,7 @@ class Driver:
 
     def _record_replica(self) -> None:
         state = self.controller.state
-        self.standby.record_state(len(state.boxes), self._config.name in state.draining_nodes)
+        self.standby.record_state(len(state.boxes), state.draining_nodes)
 
     async def _avoid_corrupt_member(self, error: Exception) -> None:
         self._leader, self.is_current_follower, self._has_read_corrupt_log = None, False, True

@@ -6,7 +6,7 @@ a takeover needs a replica at the log's head.
 
 import asyncio
 import math
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Awaitable, Callable, Iterable, Mapping
 
 import msgspec
 
@@ -32,6 +32,13 @@ class FollowerReport(msgspec.Struct, frozen=True):
     # The least takes over first.
     rank: tuple[bool, bool, int]
     is_current: bool
+    draining_nodes: tuple[str, ...] = ()
+
+    @property
+    def is_ranked_by_resignation(self) -> bool:
+        """Only further elections restore such a follower's rank, so it may never load."""
+        is_draining, has_resigned, _ = self.rank
+        return has_resigned and not is_draining
 
 
 # By coordinator, without those that are silent or have no quorum. None: it is no candidate.
@@ -45,26 +52,32 @@ class StandbySelector:
         self._reports: dict[str, tuple[FollowerReport, int]] = {}  # With the missed polls.
         self._gateway_times: dict[str, tuple[float, float]] = {}  # First and last, by site.
         self._forced_end_time = -math.inf
-        self._is_draining = False
+        self._draining_nodes: tuple[str, ...] = ()
         self.leader = ""  # In the log's head. A busy new one may still have a follower's report.
         self.has_resigned = False
         self.is_enabled = False  # The cell is large. The root's followers all serve the API.
 
-    def record_state(self, box_count: int, is_draining: bool) -> None:
-        """Call with a current replica. A follower without one keeps the last values."""
+    def record_state(self, box_count: int, draining_nodes: Iterable[str]) -> None:
+        """Call with a current replica."""
         self.is_enabled = self._config.cell != ROOT_CELL and box_count >= MIN_BOX_COUNT
-        self._is_draining = is_draining
+        self._draining_nodes = tuple(draining_nodes)
 
     def create_report(self, is_current: bool) -> FollowerReport | None:
-        return FollowerReport(self._get_rank(), is_current) if self.is_enabled else None
+        if not self.is_enabled:
+            return None
+        return FollowerReport(self._get_rank(), is_current, self._draining_nodes)
 
     def _get_rank(self) -> tuple[bool, bool, int]:
         config = self._config
         names = list_preferred_leaders([x.name for x in config.cluster.coordinators], config.cell)
         index = names.index(config.name) if config.name in names else len(names)
-        return self._is_draining, self.has_resigned, index
+        return config.name in self._draining_nodes, self.has_resigned, index
 
     async def record_reports(self, reports: FollowerReports) -> None:
+        current_reports = {name: x for name, x in reports.items() if x and x.is_current}
+        if current_reports and self._config.name not in current_reports:
+            # A passive follower has no other way to learn that its drain has ended.
+            self._draining_nodes = next(iter(current_reports.values())).draining_nodes
         kept_reports = {
             name: (report, count + 1)
             for name, (report, count) in self._reports.items()
