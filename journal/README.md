@@ -36,6 +36,7 @@ A file describes the commit that it names, and [the docs](../docs/architecture.m
 - [Compressed updates and cells on separate machines](full-size.md)
 - [Where the time goes](where-the-time-goes.md)
 - [Where the time goes in `national`](where-the-time-goes-national.md)
+- [The centre at full size, after the changes for speed and overload](full-size-after.md)
 
 ## The path of an update
 
