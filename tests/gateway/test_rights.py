@@ -20,7 +20,16 @@ from lomara.protocol.link_version import (
 from lomara.protocol.tensors import compute_digest, encode_update, parse_layout, view_tensors
 from lomara.protocol.values import Blob
 from lomara.security.credentials import Credentials
-from lomara.transport.messages import Continue, Download, GetBlob, PutSum, SumAccepted, SumMember
+from lomara.transport.messages import (
+    Backlog,
+    Continue,
+    Download,
+    GetBacklog,
+    GetBlob,
+    PutSum,
+    SumAccepted,
+    SumMember,
+)
 from lomara.transport.pool import ConnectionPool, receive_reply
 
 pytestmark = pytest.mark.slow
@@ -129,6 +138,7 @@ async def test_sum_is_bounded_by_its_members(sites):
     accepted = await sites.put_sum()
 
     assert isinstance(accepted, SumAccepted)
+    assert await sites.send_request(GetBacklog()) == Backlog(0)  # Also after the refused sums.
     heavier = [msgspec.structs.replace(accepted.report.updates[0], weight=1e6)]
     assert (
         await sites.send_reports([msgspec.structs.replace(accepted.report, updates=heavier)])

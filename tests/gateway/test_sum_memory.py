@@ -119,8 +119,10 @@ async def test_centre_stores_as_many_sums_at_once_as_their_stored_sizes_allow(
             group.create_task(receiver.handle_request(mock.Mock(), mock.Mock(), request))
         await run_ready_tasks()
         sizes, released_count = list(store.sizes), sum(x.release.call_count for x in slots)
+        backlog_bytes = receiver.backlog_bytes
         store.resume.set()
 
+    assert (backlog_bytes, receiver.backlog_bytes) == (len(slots) * len(data), 0)
     assert len(sizes) == released_count == expected_count
     assert sum(sizes) <= DENSE_SIZE
     assert [slot.release.call_count for slot in slots] == [1] * len(slots)

@@ -162,8 +162,16 @@ class GatewaySumReceiver:
         self._limiter = ByteLimiter(context.get_memory_share(SUM_MEMORY_SHARE))
         # One compute thread remains for the rounds, which would otherwise queue behind the checks.
         self._check_slots = asyncio.Semaphore(COMPUTE_THREAD_COUNT - 1)
+        self.backlog_bytes = 0  # The sizes of the requests in progress.
 
     async def handle_request(self, connection: Connection, peer: Peer, request: PutSum) -> None:
+        self.backlog_bytes += request.size
+        try:
+            await self._accept_sum(connection, peer, request)
+        finally:
+            self.backlog_bytes -= request.size
+
+    async def _accept_sum(self, connection: Connection, peer: Peer, request: PutSum) -> None:
         context = self._context
         context.link.check_quorum()
         tickets = [context.decode_ticket(member.ticket) for member in request.members]

@@ -41,7 +41,9 @@ from lomara.transport.connection import Connection
 from lomara.transport.link_budget import LINK_BUDGET, TransferPriority, use_priority
 from lomara.transport.messages import (
     AddSums,
+    Backlog,
     BlobRequest,
+    GetBacklog,
     GetBlob,
     GetRange,
     PrefetchModel,
@@ -155,6 +157,10 @@ class Worker(IngestWorker[WorkerContext, HoldingSumWriter]):
     ) -> None:
         if isinstance(request, PutSum):
             await self._gateway_sums.handle_request(connection, peer, request)
+            return
+        if isinstance(request, GetBacklog):
+            self._context.access.check_role(peer, "gateway")
+            connection.send_header(Backlog(self._gateway_sums.backlog_bytes))
             return
         if isinstance(request, TakeEvaluations):
             raise LomaraError("forbidden", "only a gateway accepts put_evaluations")

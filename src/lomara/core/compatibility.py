@@ -118,6 +118,11 @@ def reads_fetch_priority(worker: WorkerInfo) -> bool:
     return worker.max_cluster_version >= 5
 
 
+def reports_backlog(worker: WorkerInfo) -> bool:
+    """Whether the worker answers GetBacklog. It changes no replicated state."""
+    return worker.max_cluster_version >= 5
+
+
 def copies_versions_as_patches(state: ClusterState) -> bool:
     """Whether a reducer may send PutPatchedBlob."""
     return _has_version_5(state)

@@ -9,6 +9,7 @@ from typing import TypeVar
 
 from lomara.aggregation.packed_sums import MAX_PACKED_FRACTION
 from lomara.aggregator.tickets import Ticket
+from lomara.core.compatibility import reports_backlog
 from lomara.protocol.cells import ROOT_CELL
 from lomara.protocol.errors import RETRYABLE_CODES, LomaraError
 from lomara.protocol.gateways import get_cell_protocol_name, get_worker_protocol_name
@@ -20,9 +21,11 @@ from lomara.transport.connection import Connection
 from lomara.transport.messages import (
     MAX_SUM_HEADER_BYTES,
     AnyReply,
+    Backlog,
     Body,
     Continue,
     Download,
+    GetBacklog,
     PutSum,
     Query,
     Request,
@@ -35,16 +38,20 @@ _Result = TypeVar("_Result")
 TIMEOUT_SECONDS = 5.0  # Real seconds without progress.
 MAX_IDLE_COUNT = 8
 MAX_PROBE_COUNT = 5
+# A sum with this many bytes ahead of it looks for a worker with fewer. See journal/sum-backlog.md.
+MAX_BACKLOG_BYTES = 50 * 10**6
+MAX_BACKLOG_QUERY_COUNT = 8
+BACKLOG_TIMEOUT_SECONDS = 2.0  # Real seconds.
 
 
 def _get_address(worker: WorkerInfo) -> str:
     return worker.shared_address or worker.bulk_address
 
 
-def choose_workers(
-    directory: Directory, job: str, size: int, generator: random.Random, model_size: int = 0
+def _list_drawn_workers(
+    directory: Directory, job: str, size: int, model_size: int
 ) -> list[WorkerInfo]:
-    """Return the order in which to try the workers. See journal/gateway-delivery.md.
+    """Return the workers among which gateways spread the job's transfers of `size` bytes.
 
     All gateways transfer a job's model, and its sums, at about the same time. So each draws one
     of as many of the job's top-ranked workers as `size` pays handshakes for.
@@ -52,17 +59,28 @@ def choose_workers(
     To check a packed sum, a worker decodes model_size bytes for each update, so those pay for more
     workers of the same nodes. A further node would need its own subtotal of the round.
     """
-    workers = {worker.name: worker for worker in directory.workers}
-    ranked = [workers[name] for name in rank_workers(job, workers)]
+    ranked = _rank_directory(directory, job)
     nodes = [worker.node for worker in ranked[: math.ceil(size / HANDSHAKE_BYTES)]]
     if size <= MAX_PACKED_FRACTION * model_size and is_reducer_sole_adder(ranked):
         # These store each other's copies, so a reducer on any of them has every sum.
         nodes = list(dict.fromkeys(worker.node for worker in ranked))[: directory.copy_count]
     drawn = [worker for worker in ranked if worker.node in nodes]
-    del drawn[math.ceil(max(size, model_size) / HANDSHAKE_BYTES) :]
+    return drawn[: math.ceil(max(size, model_size) / HANDSHAKE_BYTES)]
+
+
+def _rank_directory(directory: Directory, job: str) -> list[WorkerInfo]:
+    workers = {worker.name: worker for worker in directory.workers}
+    return [workers[name] for name in rank_workers(job, workers)]
+
+
+def choose_workers(
+    directory: Directory, job: str, size: int, generator: random.Random, model_size: int = 0
+) -> list[WorkerInfo]:
+    """Return the order in which to try the workers. See journal/gateway-delivery.md."""
+    drawn = _list_drawn_workers(directory, job, size, model_size)
     generator.shuffle(drawn)
     drawn_names = {worker.name for worker in drawn}
-    ranked = drawn + [worker for worker in ranked if worker.name not in drawn_names]
+    ranked = drawn + [x for x in _rank_directory(directory, job) if x.name not in drawn_names]
     excluded_nodes, draining_nodes = directory.excluded_nodes, directory.draining_nodes
     return sorted(ranked, key=lambda x: (x.node in excluded_nodes, x.node in draining_nodes))
 
@@ -124,10 +142,37 @@ class CentralClient:
             await connection.send_body(total)
             return expect_reply(await receive_reply(connection), SumAccepted).report
 
-        workers = choose_workers(
-            self._get_directory(), ticket.job, request.size, self._random, ticket.model.size
-        )
+        workers = await self._choose_sum_workers(ticket, request.size)
         return await self._send_request(workers, lambda: request, send_sum)
+
+    async def _choose_sum_workers(self, ticket: Ticket, size: int) -> list[WorkerInfo]:
+        """As choose_workers, but a large sum avoids a backlog, such as that of a slow node."""
+        directory, job, model_size = self._get_directory(), ticket.job, ticket.model.size
+        workers = choose_workers(directory, job, size, self._random, model_size)
+        if size < HANDSHAKE_BYTES:
+            return workers
+        drawn_names = {x.name for x in _list_drawn_workers(directory, job, size, model_size)}
+        avoided_nodes = {*directory.excluded_nodes, *directory.draining_nodes}
+        candidates = [x for x in workers if x.name in drawn_names and x.node not in avoided_nodes]
+        del candidates[MAX_BACKLOG_QUERY_COUNT:]
+        if len(candidates) < 2 or not all(map(reports_backlog, candidates)):
+            return workers
+        if (first_size := await self._fetch_backlog(candidates[0])) <= MAX_BACKLOG_BYTES:
+            return workers
+        sizes = [first_size, *await asyncio.gather(*map(self._fetch_backlog, candidates[1:]))]
+        chosen = candidates[sizes.index(min(sizes))]
+        return [chosen, *(worker for worker in workers if worker is not chosen)]
+
+    async def _fetch_backlog(self, worker: WorkerInfo) -> float:
+        """Return bytes, or infinity without an answer."""
+        pool = self._get_pool(worker)
+        try:
+            async with asyncio.timeout(BACKLOG_TIMEOUT_SECONDS):
+                connection, reply = await pool.send_request(_get_address(worker), GetBacklog())
+            with pool.use(connection):
+                return expect_reply(reply, Backlog).size
+        except (OSError, LomaraError):
+            return math.inf
 
     async def probe_workers(self) -> None:
         """Set is_reachable if a worker of some node answers."""

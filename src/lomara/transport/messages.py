@@ -111,6 +111,10 @@ class PutSum(Request, tag="put_sum"):
     members: Annotated[list[SumMember], Meta(min_length=1, max_length=MAX_SUM_SIZE)]
 
 
+class GetBacklog(Request, tag="get_backlog"):
+    """Gateways only: return the size of the sums that this worker has yet to store."""
+
+
 class TakeEvaluations(Request, tag="take_evaluations"):
     """Between a site's gateways: return the evaluations of `leases`, for this one mean only."""
 
@@ -229,6 +233,10 @@ class SumAccepted(Reply, tag="sum_accepted"):
     report: SumStored
 
 
+class Backlog(Reply, tag="backlog"):
+    size: int  # In bytes, of all gateways' sums that the worker is receiving, checking or storing.
+
+
 class SumProposal(Reply, tag="sum_proposal", omit_defaults=True):
     """What the box changes in its record, before its next PollSum."""
 
@@ -252,7 +260,8 @@ class Failure(Reply, tag="error"):
 
 BlobRequest = PutBlob | PutStripedBlob | PutPatchedBlob | PutStripe | GetBlob
 LeaseRequest = Download | Upload | Query | GetOffset | PollSum
-ServerRequest = PutSum | TakeEvaluations | BlobRequest | AddSums | GetRange | PrefetchModel
+GatewayRequest = PutSum | GetBacklog | TakeEvaluations
+ServerRequest = GatewayRequest | BlobRequest | AddSums | GetRange | PrefetchModel
 AnyRequest = LeaseRequest | ServerRequest
 AnyReply = (
     Pending
@@ -262,6 +271,7 @@ AnyReply = (
     | Received
     | Stored
     | SumAccepted
+    | Backlog
     | SumProposal
     | EvaluationsTaken
     | SourceFailed
