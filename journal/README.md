@@ -37,6 +37,7 @@ A file describes the commit that it names, and [the docs](../docs/architecture.m
 - [Where the time goes](where-the-time-goes.md)
 - [Where the time goes in `national`](where-the-time-goes-national.md)
 - [The centre at full size, after the changes for speed and overload](full-size-after.md)
+- [A large sum avoids a backlog](sum-backlog.md)
 
 ## The path of an update
 
