@@ -37,6 +37,7 @@ and "Proof" that the journal shows two cases that no rule can tell apart, or a b
 | 16.38 | A new leader expires the evaluations that its predecessor deferred | `leadership/test_evaluation_reports.py::test_new_leader_keeps_an_evaluation_that_its_predecessor_deferred` | No |
 | 13.15 | Short rounds drop a pooled site's updates | `deterministic/test_short_pooled_rounds.py::test_every_update_finds_partners` | Yes |
 | 16.14 | A small pooled sum shows its updates of integer tensors | `gateway/test_rounded_sums.py::test_sum_does_not_show_the_members_of_a_model_with_few_steps` | Proof |
+| 16.24 | Small slices get no finer step if 256 of them do not change | `aggregation/test_slice_scales.py::test_small_columns_keep_their_signal_among_inactive_ones` | Yes |
 | 16.24 | A large tensor's patch delays slices that are over 100,000 times smaller | `aggregation/test_slice_scales.py::test_patch_of_a_large_tensor_keeps_rows_that_are_a_million_times_smaller` | Yes |
 | 16.43 | A keyframe zeroes deviations that are scattered among weights | `aggregation/test_tensor_scales.py::test_keyframe_keeps_a_single_deviation_among_weights` | Proof |
 | 7.89 | Rounds exceed `target_updates` | `scheduling/test_share.py::test_max_leases_keeps_rounds_near_target_updates` | Yes |

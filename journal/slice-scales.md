@@ -8,7 +8,7 @@ One step covered a chunk of an update, or a tensor of a patch. A column whose in
 ## Decision
 
 `slice_scales.py` gives each slice along each axis an exponent: the octaves by which both its weights and its change are below the tensor's largest, from 3 on. Every encoder rounds
-the values times their powers of two, and so sees a tensor of one scale.
+the values times their powers of two, and so sees a tensor of one scale. An axis of [rare features](bugs/bug-16.48-sparse-models-get-slice-scales.md) is exempt.
 
 | Encoding | Carries the exponents as | Needs |
 | --- | --- | --- |

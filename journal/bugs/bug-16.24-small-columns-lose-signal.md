@@ -14,4 +14,4 @@
 - **Fix:** A slice whose weights and change are both small gets a finer step, in updates, sums and patches. See [the design](../slice-scales.md).
 - **Test:** `tests/aggregation/test_slice_scales.py`, and `tests/gateway/test_small_slices.py` on real processes.
 - **Cost:** Only tensors with such slices pay. A patch has 0.5 bit more, and an `int8` tensor twice the bytes. Agents of 0.5.0 keep the bug in their updates.
-- **Open:** A patch's levels have 16 bits. Beyond a ratio of about 100,000 a tensor stays exact, but only up to 65,536 values for all such tensors. That case is a strict xfail.
+- **Open:** A patch's levels have 16 bits. Beyond a ratio of about 100,000 a tensor stays exact, but only up to 65,536 values for all such tensors. An axis with 256 inactive small slices [counts as sparse](bug-16.48-sparse-models-get-slice-scales.md). Both cases are strict xfails.

@@ -181,6 +181,72 @@ def test_rarely_active_units_keep_the_encodings_of_earlier_releases(shape):
     assert updates[0].data == updates[1].data
 
 
+def create_sparse_case(shape, has_weights):
+    """Return weights that were trained from 0 and their change. Row counts follow Zipf's law."""
+    generator = np.random.default_rng(5)
+    rates = (shape[0] / np.arange(1, shape[0] + 1)).reshape(-1, *[1] * (len(shape) - 1))
+    weights, delta = (
+        np.float32(generator.poisson(count * rates) * generator.standard_normal(shape))
+        for count in (10 * has_weights, 1)
+    )
+    return weights, delta
+
+
+@pytest.mark.parametrize("has_weights", [False, True])
+@pytest.mark.parametrize("shape", [(8000, 16), (20_000,)])
+def test_rare_features_keep_the_encodings_of_earlier_releases(shape, has_weights):
+    """16.48. Their small weights and changes do not show a scale."""
+    weights, delta = create_sparse_case(shape, has_weights)
+    model, trained = serialize_tensors({"x": weights}), {"x": weights + delta}
+
+    assert encode_quantized(model, trained, 1) == encode_quantized(model, trained, 1, False)
+    updates = [encode_update(model, trained, "int8", has_slice_scales=x) for x in (True, False)]
+    assert updates[0].data == updates[1].data
+
+
+@pytest.mark.parametrize("shape", [(8000, 16), (20_000,)])
+def test_patch_of_rare_features_keeps_its_rate_although_they_have_residuals(shape):
+    weights, delta = create_sparse_case(shape, has_weights=True)
+    model, state = serialize_tensors({"x": weights}), None
+
+    for change in (weights, delta):
+        total = create_sum(model, change)
+        result = aggregate_round(model, total, 1.0, optimizer_state=state, patch_bits=1.0)
+        model, state = result.model, result.optimizer_state
+
+    assert 8 * len(result.rounding.patch) < 1.15 * weights.size
+
+
+def test_int8_needs_no_bfloat16_for_consecutive_small_values():
+    weights, delta, factors = create_case("flattened_layers")
+    model = serialize_tensors({"x": weights})
+
+    update = encode_update(model, {"x": weights + delta}, "int8", has_slice_scales=True).data
+
+    assert len(update) < 1.01 * weights.size
+    assert measure_largest_error(decode_update(model, update), delta, factors) < 0.02
+
+
+@pytest.mark.parametrize(
+    "inactive_count",
+    [
+        255,
+        pytest.param(
+            256, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="16.24")
+        ),
+    ],
+)
+@pytest.mark.parametrize("round_delta", [round_update, round_version])
+def test_small_columns_keep_their_signal_among_inactive_ones(round_delta, inactive_count):
+    padding = (0, 0), (0, inactive_count)
+    weights, delta, factors = (np.pad(x, padding) for x in create_case("columns"))
+
+    errors = round_delta(weights, delta, 0.5) - delta
+
+    is_small = (factors > 0) & (factors < 1)
+    assert np.linalg.norm(errors[is_small]) < 0.7 * np.linalg.norm(delta[is_small])
+
+
 def test_patch_skips_slices_that_only_weight_decay_changes():
     weights, delta, factors = create_case("columns", 1e-7)
     delta[factors < 1] *= 1e-3

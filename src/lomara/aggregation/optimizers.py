@@ -221,6 +221,8 @@ def aggregate_round(
                 shape=layout.tensors[name].shape,
                 current=step.current,
                 change=step.output_change,
+                # The rounding of a private task must not depend on the sum without its noise.
+                round_delta=step.output_change if add_noise else step.total,
                 output=step.output,
                 state=state,
                 add_change=partial(_compute_exact_values, step),

@@ -86,6 +86,7 @@ class RoundedTensor(NamedTuple):
     shape: tuple[int, ...]
     current: Array
     change: Array  # With the previous residual. It may share its memory with an output.
+    round_delta: Array  # It is 0 where no update of the round has a change.
     output: Array
     state: RoundingState
     add_change: Callable[[Array, Array], Array]  # Returns the exact values, in their dtype.
@@ -219,9 +220,11 @@ def _choose_step(tensor: RoundedTensor, bits: float) -> _Step:
     high = min(max(high * _MAX_RELATIVE_STEP, low), float(np.finfo(work_dtype).max))
     indices = get_sample_indices(tensor.current.size)
     sample = tensor.compute_difference(indices).astype(np.float64)
-    read_weights = tensor.current.__getitem__
     scales = find_slice_scales(
-        tensor.shape, tensor.compute_difference, read_weights, has_residual=True
+        tensor.shape,
+        tensor.compute_difference,
+        tensor.current.__getitem__,
+        read_round_delta=tensor.round_delta.__getitem__,
     )
     if scales:
         exponents = scales.compute_exponents(np.arange(0, indices.stop, indices.step))

@@ -2,8 +2,9 @@
 
 Rescaling a feature and its weights preserves a network's function, and rescales their changes too.
 So a slice is small if both its weights and its change are. A rarely active unit has only a small
-change, and keeps the tensor's step. Updates, sums and patches share this rule. See
-journal/slice-scales.md.
+change, and keeps the tensor's step. A rare feature that was trained from 0 has small weights too,
+so an axis with many inactive small slices has no scales. Updates, sums and patches share this rule.
+See journal/slice-scales.md.
 """
 
 import math
@@ -24,6 +25,10 @@ _READ_SIZE = 1 << 16
 # In a tensor above this size, consecutive slices under _SAMPLE_SIZE count as one of _GROUP_SIZE.
 _MAX_UNGROUPED_SIZE = 1 << 16
 _GROUP_SIZE = 512
+# An axis is sparse if at least this number and this fraction of its small slices are inactive.
+_MIN_INACTIVE_COUNT = 256  # A table in raw units can have fewer constant columns.
+_MIN_INACTIVE_FRACTION = 1 / 32
+_INACTIVE_OCTAVES = 6  # By which an inactive slice's change is smaller still than its weights.
 
 # Returns a tensor's values at flat indices. Unlike indexing, `take` copies an unaligned tensor.
 ValueReader = Callable[[Array], Array]
@@ -35,6 +40,7 @@ class _Axis(NamedTuple):
     run_count: int  # Of consecutive values, in each slice.
     extent: int
     run_length: int
+    is_grouped: bool = False  # Each slice is _GROUP_SIZE consecutive values of the tensor.
 
     @property
     def slice_size(self) -> int:
@@ -66,6 +72,11 @@ class SliceScales(NamedTuple):
     @property
     def max_exponent(self) -> int:
         return min(sum(int(exponents.max()) for _, exponents in self.axes), MAX_EXPONENT)
+
+    @property
+    def max_ungrouped_exponent(self) -> int:
+        """Without the groups of consecutive values, for which int8 has scales of its own."""
+        return SliceScales([item for item in self.axes if not item[0].is_grouped]).max_exponent
 
     def compute_exponents(self, indices: Array) -> Array:
         """Return a uint8 exponent for each flat index."""
@@ -103,7 +114,7 @@ def _list_axes(shape: Sequence[int]) -> list[_Axis]:
     for index, extent in enumerate(shape):
         axis = _Axis(math.prod(shape[:index]), extent, math.prod(shape[index + 1 :]))
         if size > _MAX_UNGROUPED_SIZE and axis.slice_size < _SAMPLE_SIZE:
-            axis = _Axis(1, -(-size // _GROUP_SIZE), _GROUP_SIZE)
+            axis = _Axis(1, -(-size // _GROUP_SIZE), _GROUP_SIZE, is_grouped=True)
         if size and axis.extent > 1:
             axes.append(axis)
     return axes
@@ -138,9 +149,9 @@ class _ScaleSearch:
         size: int,
         read_change: ValueReader,
         read_weights: ValueReader | None,
-        has_residual: bool,
+        read_round_delta: ValueReader | None,
     ) -> None:
-        self._has_residual = has_residual
+        self._read_round_delta = read_round_delta
         self._size, self._read_change, self._read_weights = size, read_change, read_weights
         self.axes: list[tuple[_Axis, Array]] = []
 
@@ -174,7 +185,22 @@ class _ScaleSearch:
         octaves = np.minimum(octaves, _count_octaves(changes))
         return _Sample(axis, weights, changes, octaves) if octaves.max() >= _MIN_EXPONENT else None
 
-    def add_axis(self, sample: _Sample) -> None:
+    def _is_sparse(self, axis: _Axis, is_small: Array, is_inactive: Array) -> bool:
+        """Whether the slices are small because they are rarely active, as in a vocabulary."""
+        min_count = max(_MIN_INACTIVE_COUNT, _MIN_INACTIVE_FRACTION * np.count_nonzero(is_small))
+        inactive_count = np.count_nonzero(is_small & is_inactive)
+        if self._read_round_delta is not None and inactive_count < min_count:
+            # The residual hides which slices this round did not change.
+            slices, sample_size = np.flatnonzero(is_small & ~is_inactive), 1
+            while slices.size and sample_size < max(axis.slice_size, _SAMPLE_SIZE):
+                sample_size *= _SAMPLE_SIZE
+                maxima = self._measure_maxima(self._read_round_delta, axis, slices, sample_size)
+                slices = slices[maxima == 0]
+            inactive_count += slices.size
+        return bool(inactive_count >= min_count)
+
+    def add_axis(self, sample: _Sample) -> bool:
+        """Return False if the axis is sparse. Its largest slices then decide the others' maxima."""
         axis, weights, changes, octaves = sample
         is_small, sample_size = octaves >= _MIN_EXPONENT, _SAMPLE_SIZE
         while sample_size < axis.slice_size and is_small.any():
@@ -186,15 +212,20 @@ class _ScaleSearch:
                 maxima[slices] = np.maximum(maxima[slices], measured)
             octaves = np.minimum(_count_octaves(weights), _count_octaves(changes))
             is_small &= octaves >= _MIN_EXPONENT
+        excess_octaves = _count_octaves(changes) - octaves
+        is_inactive = (changes == 0) | (excess_octaves >= _INACTIVE_OCTAVES)
+        if self._read_weights is not None and self._is_sparse(axis, is_small, is_inactive):
+            return False
         is_small &= (octaves <= _MAX_SLICE_EXPONENT) & (changes > 0)
-        if self._has_residual:
-            is_small &= _count_octaves(changes) < octaves + _MIN_EXPONENT
+        if self._read_round_delta is not None:
+            is_small &= excess_octaves < _MIN_EXPONENT
         exponents = np.where(is_small, octaves, 0).astype(np.uint8)
         if axis.slice_size < _MIN_PRECISE_SIZE:
             exponents -= exponents % _MIN_EXPONENT
             exponents[exponents == _MIN_EXPONENT] = 0
         if np.isfinite(changes).all() and _exceeds_chance(exponents, axis.slice_size):
             self.axes.append((axis, exponents))
+        return True
 
 
 def find_slice_scales(
@@ -202,22 +233,23 @@ def find_slice_scales(
     read_change: ValueReader,
     read_weights: ValueReader | None = None,
     *,
-    has_residual: bool = False,
+    read_round_delta: ValueReader | None = None,
 ) -> SliceScales | None:
     """Return None if no slice is small. Weights that are absent or 0 count as small.
 
     No change times 2 ** its exponent exceeds the tensor's largest change.
-    With has_residual, a slice whose change is small even for its own weights waits for a later
-    round, and does not count.
+    With read_round_delta, read_change includes a residual. A slice whose change is small even for
+    its own weights then waits for a later round, and does not count.
     """
     search, axes = (
-        _ScaleSearch(math.prod(shape), read_change, read_weights, has_residual),
+        _ScaleSearch(math.prod(shape), read_change, read_weights, read_round_delta),
         _list_axes(shape),
     )
     with np.errstate(all="ignore"):
         while samples := [sample for axis in axes if (sample := search.sample_axis(axis))]:
             # The clearest axis is first: one large column makes each row's maximum erratic.
             samples.sort(key=lambda sample: sample.octaves.mean(), reverse=True)
-            search.add_axis(samples[0])
+            if not search.add_axis(samples[0]):
+                break
             axes = [sample.axis for sample in samples[1:]]
     return SliceScales(search.axes) if search.axes else None

@@ -138,7 +138,9 @@ def encode_update(
     bfloat16_names = []
     if has_slice_scales and encoding == "int8":
         slice_scales = find_update_scales(model, trained, statistic_names).items()
-        bfloat16_names = [x for x, y in slice_scales if y.max_exponent >= _MIN_BFLOAT16_EXPONENT]
+        bfloat16_names = [
+            x for x, y in slice_scales if y.max_ungrouped_exponent >= _MIN_BFLOAT16_EXPONENT
+        ]
     layout = get_update_layout(
         model_layout, encoding, frozenset(exact_names), frozenset(bfloat16_names), is_dithered
     )
