@@ -55,6 +55,19 @@ def test_fork_keeps_an_earlier_state_after_its_parent_is_deleted():
     assert (fork.parent.task, fork.parent.version) == ("task", 2)
 
 
+@pytest.mark.parametrize("version", [1, 2])
+def test_fork_of_a_fedavg_version_has_no_residual_even_if_it_is_the_latest(version):
+    """Bug 16.51."""
+    scenario = Scenario()
+    scenario.submit(retain_versions=2)
+    for _ in range(2):
+        publish_version(scenario)
+
+    fork_task(scenario, "fork", version, optimizer={"name": "fedavgm"})
+
+    assert scenario.get_job("fork").optimizer_state_id is None
+
+
 def test_fork_is_refused_without_its_version_or_its_state():
     scenario = Scenario()
     scenario.submit(optimizer=OptimizerSpec("fedavgm"), retain_versions=2)

@@ -139,7 +139,8 @@ def _find_optimizer_state(
         return None
     state_id, job = source.optimizer_state_id, state.jobs[parent.job]
     is_own_latest = source is parent.versions[-1] and len(job.optimizer_members) == 1
-    if state_id is None and is_own_latest:  # An earlier release published it.
+    may_have_moments = MOMENT_NAMES[parent.spec.optimizer.name] or not tracks_key_effects(state)
+    if state_id is None and is_own_latest and may_have_moments:  # An earlier release made it.
         state_id = job.optimizer_state_id
     if state_id is not None and state_id not in state.unreadable_blob_ids:
         return state_id
