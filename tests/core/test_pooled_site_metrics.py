@@ -39,5 +39,7 @@ def test_pooled_training_mean_of_a_box_with_min_boxes_is_omitted(
     site.report(link.SumStored(site.create_blob(), updates))
 
     job = site.get_job()
-    sites = (job.sealed_round or job.open_round).site_metrics.get("task", {})
+    current = job.sealed_round or job.open_round
+    assert len(current.entries) == 3
+    sites = current.site_metrics.get("task", {})
     assert [means.report_count for means in sites.values()] == expected_counts
