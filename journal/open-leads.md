@@ -64,6 +64,11 @@ The testers, all models, had no time for these. None was repeated with a control
 - Repeated site pauses are repaid from other tasks' shares. A task's outlook omits its siblings' limits.
 - `lomara verify` assumes that updates with the same site, tasks and base may share a sum.
 
+## The hold of small updates
+
+- A held update keeps its reservation, so a spool needs up to twice the leases' bytes instead of 1.2 times. A spool that limits updates of up to 1 MB was not run, and takes hundreds of leases for each worker.
+- A lower `round_seconds` or a new `target_updates` does not end a hold, so one round can wait up to 60 s for updates that have arrived.
+
 ## Resolved leads
 
 - Reproduced and open: tied head tensors (7.368).

@@ -41,7 +41,7 @@ A heartbeat takes 36 µs in a loop, and about 110 µs in a worker.
 | Control messages wait up to 2% of the shortest lease, or 0.2 s, instead of 0.05 s | Three workers of one run, with 0.04, 0.1 and 0.2 s: 3.77, 3.43 and 3.18 ms of the event loop | A slot is idle for 1% of the shortest lease at most, on average |
 
 - **The longer hold** raises the receipt's p99 from 16 to 48 workload seconds, and its median from 6 to 8. More updates are repeated after a worker's crash, and more boxes query their worker after a reconnection.
-  Neither was measured. A hold takes at most two thirds of the time until the deadline, and a drain ends it.
+  Neither was measured. A hold takes at most two thirds of the time until the deadline, [leaves 30 s for a repetition](bugs/bug-16.52-hold-leaves-no-time-to-repeat.md), and a drain ends it.
 - **An update of an earlier round keeps the short hold,** because it keeps its box from the next version. Such updates make most of the remaining sums.
 - **The hold first followed `train_seconds`.** A task that overstates it would have waited a minute for each receipt, so the worker now measures the lease.
 - **A first test of longer batches showed almost nothing,** with 0.037, 0.05 and 0.125 s. Transfers on sockets have their own batches, since the interval limits their rate.

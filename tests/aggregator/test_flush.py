@@ -84,7 +84,9 @@ def test_stale_update_waits_for_the_round_that_a_newer_ticket_names() -> None:
         ({}, 100.0, 50.0),  # The lease's duration.
         ({}, 150.0, 60.0),  # The maximum.
         ({}, 269.6, 20.0),  # Two thirds of the time until its round's end.
-        ({"deadline": 130.4}, 100.0, 20.0),
+        ({"deadline": 190.4}, 100.0, 50.0),
+        ({"deadline": 145.4}, 100.0, 15.0),  # Leaves 30 s to repeat it after a worker's pause.
+        ({"deadline": 130.4}, 100.0, 10.0),
         ({}, 295.0, 4.6),  # Never less than a large update.
         ({}, 310.0, 0.4),
         ({"due_time": 0.0}, 100.0, 0.4),

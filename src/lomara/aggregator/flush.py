@@ -12,8 +12,10 @@ NODE_HOLD_SECONDS = 15.0  # Cluster seconds.
 # An update up to this size costs less than its sum's files and copy, and takes little spool.
 MAX_SMALL_UPDATE_BYTES = 10**6
 SMALL_UPDATE_HOLD_SECONDS = 60.0  # Cluster seconds.
-# Of the time until its round's end or its deadline. The rest allows a repetition after a fault.
-_SMALL_UPDATE_HOLD_FRACTION = 2 / 3
+_SMALL_UPDATE_HOLD_FRACTION = 2 / 3  # Of the time until its round's end or its deadline.
+# Cluster seconds that an extended hold leaves before the deadline. A box detects a silent worker
+# within 18 s, queries it for 5 s, and waits 3 s before it repeats the update.
+_REPETITION_SECONDS = 30.0
 # Real time. A generous estimate of how long a sum takes to add up, and then to store and commit.
 ADD_BYTES_PER_SECOND = 1e9
 _STORE_BYTES_PER_SECOND = 40e6
@@ -115,6 +117,7 @@ class FlushRule:
             return hold_seconds
         # After its own round, an update without a receipt keeps its box from the next version.
         spare_seconds = min(ticket.due_time, ticket.deadline) - end_time - add_seconds
-        max_seconds = min(SMALL_UPDATE_HOLD_SECONDS, now - start_time)
+        last_time = ticket.deadline - _REPETITION_SECONDS
+        max_seconds = min(SMALL_UPDATE_HOLD_SECONDS, now - start_time, last_time - end_time)
         extended_seconds = min(max_seconds, _SMALL_UPDATE_HOLD_FRACTION * spare_seconds)
         return max(hold_seconds, extended_seconds) if spare_seconds > 0 else hold_seconds
