@@ -38,3 +38,8 @@ evaluation is in flight.
 - The bytes case of `test_credits.py` gives the same values to 14 digits under three hash seeds,
   and without NumPy's AVX code. The 89 simulations in it and in `tests/scheduling` had equal event
   counts in two runs that differed in both respects.
+
+## `test_backup_is_complete_once_a_recovery_discards_a_lost_pinned_version`
+
+It deleted both copies of a version under running nodes. Under load, one node's inventory preceded the other's, and the repair that it caused copied the blob from
+a worker's memory, so nothing was lost: 3 of 3 runs that finished on a loaded machine. It now deletes them while the nodes are down, like the next test of its file.

@@ -69,11 +69,13 @@ def test_backup_is_complete_once_a_recovery_discards_a_lost_pinned_version(
     client.update_task("history", {"max_versions": 2})
     expected_mean = wait_for_final_mean(client, "history")
     profile = ("--profile", cluster.directory.operator_directory)
+    cluster.kill_nodes(cluster.node_names)  # A repair could copy a blob from a worker's memory.
     for path in list_blob_paths(cluster):
         if path.name in lost_ids:
             path.unlink()
-    request_inventories(client)
+    cluster.start()
     wait_until(lambda: "unreadable blobs: history." in run_lomara("status", *profile).stderr, 90)
+    cluster.wait_until_ready()
     wait_until(lambda: client.preview_recovery("history").losses[0].lost_earlier_versions == [0, 1])
 
     preview = run_lomara("task", "recover", "history", *profile)

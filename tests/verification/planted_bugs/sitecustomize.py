@@ -38,9 +38,11 @@ def plant_no_epoch_check():
     """Keep leading after the log has refused an append."""
     import asyncio
 
+    from lomara.consensus import log as log_module
     from lomara.consensus.log import LeadershipLost, ReplicatedLog
 
     original = ReplicatedLog.append
+    log_module.SLOW_APPEND_TIMEOUT_SECONDS = 0.0  # It does not wait for a quorum either.
 
     async def append_without_fencing(log, epoch, index, batch):
         try:
