@@ -82,5 +82,7 @@ The testers, all models, had no time for these. None was repeated with a control
   - A paused worker delayed a task that needs all four boxes by 23 to 28 s, in 6 of 6 pauses. A box noticed after up to 17 s, by its heartbeat, then asked that worker for 5 s, and waited 3 s to repeat its update. A shorter heartbeat would make an overloaded worker's boxes reconnect together.
 - Not reproduced: a coordinator that did not vote within 90 s of `cluster replace` and `cluster add`. In 36 replacements on a loaded machine, some during a demotion, it voted within 4.4 s. Once, another process took an added node's default ports before its start. The same race can stop another test's replacement, so the test now reserves them.
 - Documented in `docs/deployment.md`, and not run: a task cannot continue from a backup that lacks its latest model.
+- With a leader and its standby both paused, a passive follower loaded only after `max_failover_seconds`, and no version appeared for 25 s. A paused process still listens, so its report stays valid.
+- A cell's coordinator that was stopping once logged "Task was destroyed but it is pending" for an HTTP handler, as an error. It had no other effect.
 
 [open-bugs.md](open-bugs.md) lists the confirmed bugs.
