@@ -2,6 +2,11 @@
 
 The testers, all models, had no time for these. None was repeated with a control.
 
+## From reading a round's path
+
+- A reducer stops an aggregation without a report when one of its sums is deleted. A backup delays deletions, so that of a reopened round's part could stop the next aggregation of the same part, which then waits for the order's 60 s.
+- A task that lags because it waits for a gateway's spool may suspend or revoke another task's lease, and then get no grant.
+
 ## Seen once
 
 - With 300,000 boxes, pausing 200 tasks at once delayed their versions by 48 s, and the quorum was [lost twice without a fault](full-size.md#the-second-attempt).
