@@ -84,3 +84,20 @@ By the rules, a machine that vanishes costs up to 0.3 s more for its probe, a pa
 
 A gateway's new session closed its boxes' connections, and each box then tried that gateway last. It now tries it first. A gateway keeps its boxes for as long as a majority reports no leader,
 and a leader that answers a probe counts like a failover. The centre's workers limit the rate of fallbacks, because only they can limit an old agent's.
+
+## Independent tests
+
+A tester, a model, ran three nodes in network namespaces on a busy machine, and compared them with `3d11bf60`. Each figure is from one run.
+
+| Case | Before | After |
+| --- | --- | --- |
+| Longest gap in grants, when a node that leads both etcd and the log vanishes or is cut off, 7 times | 1.00 to 1.72 s | 1.32 to 1.82 s |
+| Receipts of 2 MB updates in 330 s, with another program's Cubic flow into each node, at 100 Mbit/s and a buffer of 0.5 s | 184 | 109 |
+| The same in 120 s with a buffer of 0.3 s, from boxes that abandon a transfer after 5 s | 41 | 1 |
+| The same with that program's bursts of 3 MB | 96 | 93 |
+
+A least rate that does not decay, a sixteenth of the greatest peak, gave 84 receipts in the second case, so it was dropped.
+
+Three databases of 1.2 GB, with 0.45 GB in use, were defragmented in turns. Two members failed their checks meanwhile, and none was stopped. The leader stayed, and the longest gap in grants was 3.0 s.
+
+Seed 17 of [16.47](bugs/bug-16.47-asynchronous-round-leases-no-partners.md) fails without either the scheduler's fix or the seeded gateway's directory, so both were needed.

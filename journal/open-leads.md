@@ -9,6 +9,8 @@ The testers, all models, had no time for these. None was repeated with a control
 
 ## Seen once
 
+- A vanished leader stopped grants for 2.0, 2.1 and 3.3 s in one run on two overloaded cores, probably because reads of etcd stayed slow. Ten later ones took at most 1.82 s.
+- Workers logged uvloop's "Fatal error on SSL protocol" three times during partitions, without another effect.
 - With 300,000 boxes, pausing 200 tasks at once delayed their versions by 48 s, and the quorum was [lost twice without a fault](full-size.md#the-second-attempt).
   `lomara bench drive` then seems to have taken the status without a leader for an idle fleet, and ended its drain early.
 - After a zone's loss at full size, two rounds waited 60 s behind additions that waited for a peer, and each new leader repeated three finished aggregations ([the table](where-the-time-goes.md#what-the-tables-say)).
@@ -32,6 +34,10 @@ The testers, all models, had no time for these. None was repeated with a control
 
 ## From reading
 
+- The fallback limit admits 100 boxes and 10 a second for each worker. If all gateways of 12,000 boxes fail, three workers need 390 s to admit them.
+- An action that a leader applied just before it lost its quorum commits up to 10 s later. The CLI gives up after 8 s with `no_quorum`, and only `docs/api.md` says that the action may still take effect.
+- Under another program's lasting queue, the link budget's least rate decays with the peak throughput, in a model to 20 kB/s. [Real runs](narrow-links.md#independent-tests) did not get there.
+- The seeded clusters' probes never return `RESPONSIVE` or `CLOSED`, so no seed covers the longer wait for a leader that answers.
 - A revoked site's gateway may delay the raise to version 5.
 - `rotate finish` may miss a user's second profile.
 - A drained node that still runs causes needless handovers of cells.
