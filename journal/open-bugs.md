@@ -40,6 +40,7 @@ and "Proof" that the journal shows two cases that no rule can tell apart, or a b
 | 16.24 | Small slices get no finer step if 256 of them do not change | `aggregation/test_slice_scales.py::test_small_columns_keep_their_signal_among_inactive_ones` | Yes |
 | 16.24 | A large tensor's patch delays slices that are over 100,000 times smaller | `aggregation/test_slice_scales.py::test_patch_of_a_large_tensor_keeps_rows_that_are_a_million_times_smaller` | Yes |
 | 16.43 | A keyframe zeroes deviations that are scattered among weights | `aggregation/test_tensor_scales.py::test_keyframe_keeps_a_single_deviation_among_weights` | Proof |
+| 16.53 | The link budget yields to another program's traffic | `transport/test_link_budget.py::test_transfers_keep_a_part_of_a_link_that_another_program_fills` | Yes |
 | 7.89 | Rounds exceed `target_updates` | `scheduling/test_share.py::test_max_leases_keeps_rounds_near_target_updates` | Yes |
 | 7.122 | A hung dataset stops bundles | `agent/test_file_faults.py::test_bundle_trains_while_another_dataset_hangs` | On paper |
 | 7.133 | `target_updates` costs a share | `scheduling/test_early_seals.py::test_surplus_of_a_task_with_target_updates_yields_to_another_share` | Yes |

@@ -74,6 +74,21 @@ def test_queue_of_another_program_does_not_stop_transfers():
     assert rate.bytes_per_second > 0.9 * 10**8
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="16.53")
+def test_transfers_keep_a_part_of_a_link_that_another_program_fills():
+    """One TCP flow would leave half of the link to another, and keep the queue long."""
+    link_bytes_per_second, step_seconds, rate = 12.5e6, 0.05, LinkRate()
+    for step in range(2400):
+        now, bytes_per_second = (
+            step * step_seconds,
+            min(rate.bytes_per_second, link_bytes_per_second / 2),
+        )
+        rate.record_throughput(round(bytes_per_second * step_seconds), step_seconds)
+        rate.update_rate(now, QueueSample(0.5, 0.001, now), 4, is_used=True)
+
+    assert rate.bytes_per_second >= link_bytes_per_second / 4
+
+
 def test_lasting_delay_and_a_single_late_probe_are_no_queue():
     path = PathHistory()
     for now, seconds in [(0.0, 0.001), (1.0, 0.5)]:
