@@ -93,3 +93,11 @@ Nothing changed. One traced round of 96 ms:
 
 In another trace the reducer alone used 44 ms of CPU time in a round of 87, the other worker 37, and the boxes 48. Twice Flower's rate needs a round of half this length, in which four cores could do little more
 than those transfers. No timer lies on the path.
+
+## On an idle machine
+
+`e8f5b8d` and `ca525e00` ran in turn, three times each, on 32 cores that ran nothing else. [Performance](../docs/performance.md#server-cost) has the figures.
+
+- **The gain on `consortium` did not show:** 4.21 against 4.22 ms an update. `ca525e00` also has log format 5's other costs, and each of its runs took 21 s longer, for a cause that we did not trace. Its idle servers count in that figure.
+- The medians of the ingest's CPU are 1% to 10% higher. All ranges overlap, and no run isolates a cause.
+- The receipts' 99% rose from 15.6 to 42 workload seconds. The longer hold stays for its gain on `national`.
