@@ -106,7 +106,7 @@ We had sized the aggregators and the fleet, which stayed near half of their core
 ### The second attempt
 
 It ran `635c5e4f` at time scale 0.72, which is the target's rate, with 18 machines of boxes. The coordinators were the fastest three of 16 machines, whose times for one loop differed by up to 1.8 times.
-So the changes and the lower rate are not separated. [Performance](../docs/performance.md#the-national-network) has the result.
+So the changes and the lower rate are not separated. [The later runs](full-size-after.md#before-and-after) list its result.
 
 - The coordinators used 3.9 to 4.5 cores on average, and up to 7.6. Aggregators and the fleet used about 3 of 8.
 - 30 workload seconds after the reconnection, the boxes and their leases were all back.

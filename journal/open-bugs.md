@@ -21,7 +21,8 @@ and "Proof" that the journal shows two cases that no rule can tell apart, or a b
 | 13.4 | A family with samples in different cells cannot train merged | `cells/test_known_stalls.py::test_merged_update_counts_if_its_empty_member_has_samples_elsewhere` | No |
 | 13.5 | A moved site's boxes never train again after `task recover` | `cells/test_known_stalls.py::test_box_whose_update_a_recovery_discarded_may_train_again` | No |
 | 13.16 | The scheduler suspends a lease on a box without suspension | `scheduling/test_known_defects.py::test_no_lease_is_suspended_on_a_box_without_suspension` | No |
-| 9.11, 9.12 | The quorum is lost at full size | None; `benchmarks/narrow_links.py` shows a scaled case | Yes |
+| 9.11 | Two survivors on 2 Gbit/s miss the share at full size, and etcd has short elections | None; `benchmarks/narrow_links.py` shows a scaled case | Yes |
+| 9.12 | With 300,000 boxes, one etcd election is unexplained, and five coordinators miss the share by 0.001 | None; it needs [separate machines](full-size-after.md) | Yes |
 | 12.14 | `trainer-log` prints a concurrent lease of another tenant | `agent/test_concurrent_lease_logs.py::test_log_of_a_failed_lease_omits_a_concurrent_lease` | No |
 | 12.16 | Spools exceed their budget after `cell add` | `cells/test_spool_budget.py::test_spools_fit_the_budget_after_a_cell_is_added` | No |
 | 12.18 | A cancelled task's partial uploads stay until their deadlines | `aggregator/test_cancelled_uploads.py::test_cancellation_drops_a_partial_upload` | No |

@@ -17,3 +17,8 @@ Sums waited up to 154 s for their memory budget, while those at the other two ma
 The backlog is in bytes, not seconds. It rises with a request's header, before a wait could be measured, and equal backlogs give each worker sums in proportion to its speed.
 Only the workers that a sum could have drawn are asked, because a third node would need its own subtotal. A worker that does not answer in 2 s comes last.
 Copies and the reducer's additions stay on the slow node. Smaller sums still queue for its compute threads.
+
+## Result
+
+In the next run, the traced sums' waits for memory before the loss fell from 3,234 to 38 s in all, and the slots without a lease from 22% to 1.1%. That run also had 8 workers on each machine instead of 4, and other machines,
+so the gain of the query alone is not known. Its workers answered about 14 queries a second before the loss, and 22 after it.

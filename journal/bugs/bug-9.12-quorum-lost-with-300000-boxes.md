@@ -3,7 +3,8 @@
 - **Found by** the review of release 0.5.0, by models.
 - **Symptom.** It was [lost twice without a fault](../full-size.md#the-second-attempt), and pausing 200 tasks delayed versions by 48 s.
 - **Cause.** In a later run, all three etcd members defragmented within 3 s in the drain, and had no quorum for over 11 s. The loss while the boxes first connected is unexplained.
-- **Fix.** Members defragment in turns, and only while all of them vote. The bug is open until a run at full size shows that.
+- **Fix.** Members defragment in turns, and only while all of them vote. [Two runs at full size](../full-size-after.md) lost no leader without a fault, and with three coordinators the pauses delayed versions by 3.1 s.
+  The bug is open for one unexplained election of etcd, of 1.2 s, and for the share of 0.899 and the lag of 18 s on five coordinators at a third more load.
 - **Tests.** `consensus/test_maintenance_turns.py`.
 
 The coordinators' load after a reconnection or a restart is now bounded by [a window for joins](../joins.md) and [one standby for each cell](../standby.md).

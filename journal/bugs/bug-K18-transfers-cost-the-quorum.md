@@ -31,5 +31,6 @@ None was kept.
   etcd's timeout are not enough: that timeout must grow too, and it is also how a leader that is cut off releases its workers. That was not tried.
 
 At full size, the two survivors of a zone's loss lost the quorum again and again, and the fleet's work collapsed: see [full-size.md](../full-size.md).
+[With the fix](../full-size-after.md), etcd's leader still stepped down 18 and 3 times in two runs. Commits paused for up to 4.2 and 1.9 s, and the leader stayed. Bug 9.11 has that remainder.
 
 The tests are `faults/test_queued_links.py`, which was a strict xfail, and `transport/test_link_budget.py`.
