@@ -237,3 +237,30 @@ async def test_loss_of_the_quorum_releases_queued_requests_but_no_frames(monkeyp
     with pytest.raises(LomaraError, match="no quorum"):
         await term.wait_for_commit()
     assert frame.cancel()
+
+
+@pytest.mark.parametrize(("is_stalled", "expected"), [(True, "no_quorum"), (False, "overloaded")])
+async def test_read_that_times_out_behind_a_stalled_append_names_the_quorum(
+    monkeypatch, is_stalled, expected
+):
+    """16.56."""
+    monkeypatch.setattr(admission, "MAX_READ_WAIT_SECONDS", 0.01)
+    timeout_seconds = 0.0 if is_stalled else 3600.0
+    monkeypatch.setattr(term_module, "WRITE_TIMEOUT_SECONDS", timeout_seconds, raising=False)
+    leader, is_appending = SaturatedLeader(monkeypatch), asyncio.Event()
+
+    async def append_forever(epoch, index, batch):
+        is_appending.set()
+        await asyncio.Event().wait()
+
+    leader.append = append_forever
+    runner = asyncio.create_task(leader.term.run(1, 0))
+    await is_appending.wait()
+    await leader.term.wait_for_capacity(Flow(Priority.REPORTS, "link"), BATCH_BYTES)
+
+    with pytest.raises(LomaraError) as caught:
+        await leader.term.wait_for_capacity(Flow(Priority.READS, "tenant"))
+
+    runner.cancel()
+    await asyncio.wait([runner])
+    assert caught.value.code == expected

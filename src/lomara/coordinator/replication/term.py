@@ -9,7 +9,12 @@ from functools import cache
 from typing import TypeVar
 
 from lomara.config import NodeConfig
-from lomara.consensus.log import RECOVERY_EPOCH_INCREMENT, LeadershipLost, ReplicatedLog
+from lomara.consensus.log import (
+    RECOVERY_EPOCH_INCREMENT,
+    WRITE_TIMEOUT_SECONDS,
+    LeadershipLost,
+    ReplicatedLog,
+)
 from lomara.coordinator.links.sender import FrameSender
 from lomara.coordinator.links.workers import WorkerLink
 from lomara.coordinator.replication.admission import AdmissionQueue, Flow, Priority
@@ -96,6 +101,7 @@ class Term:
         self.cell_epochs: dict[int, int] = {}  # On the root: of each cell's latest linked leader.
         self.is_active = True
         self._has_quorum = True
+        self._append_start_time: float | None = None  # Of the append in progress.
         self.ended = asyncio.Event()
         self.start_time = self.get_cluster_time()
 
@@ -129,8 +135,19 @@ class Term:
         ):
             waiter = self._admission.add_waiter(flow, is_started)
             self._request_batch()
-            await waiter
+            try:
+                await waiter
+            except LomaraError:
+                self._check_append_not_stalled()
+                raise
         self._batch_bytes += byte_count
+
+    def _check_append_not_stalled(self) -> None:
+        """A read that has timed out behind such an append did not wait for other reads."""
+        start_time, now = self._append_start_time, asyncio.get_running_loop().time()
+        if start_time is not None and now >= start_time + WRITE_TIMEOUT_SECONDS:
+            message = f"{self._config.name} has not committed for {now - start_time:.1f} s"
+            raise LomaraError("no_quorum", f"no quorum: {message}")
 
     @contextlib.contextmanager
     def measure_read(self) -> Iterator[None]:
@@ -361,6 +378,7 @@ class Term:
         Nor does displacement during writes: the next submission may undo it.
         """
         append = asyncio.create_task(self._log.append(epoch, index, batch))
+        self._append_start_time = asyncio.get_running_loop().time()
         try:
             await self._admit_waiters()
             for _ in range(MAX_STEPS_PER_APPEND):
@@ -377,6 +395,7 @@ class Term:
             await append
         finally:
             append.cancel()
+            self._append_start_time = None
 
     async def _commit_batch(self, epoch: int, index: int) -> None:
         controller, state = self._controller, self._controller.state
