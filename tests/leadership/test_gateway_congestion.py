@@ -134,6 +134,22 @@ def test_withheld_job_leaves_its_boxes_only_to_one_that_cannot_take_its_spool(up
         assert counts["small"] <= 4
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 16.55")
+def test_job_gets_one_lease_while_smaller_updates_hold_its_spool():
+    leader = start_site(gateway_count=1, update_count=20, box_count=10)
+    assert len(leader.collect_grants(2)) == 10
+    spec = replace(leader.job.spec, name="large", train_seconds=600, round_seconds=600)
+    info = ModelInfo(20 * UPDATE_BYTES, 5 * UPDATE_BYTES, 1.0)
+    leader.controller.apply(SubmitTask(spec, info, leader.create_blob()))
+    leader.join_boxes("site/first", 5)
+
+    leases = leader.collect_grants(10)
+
+    large_leases = [x for x in leases if find_lease(leader.state, x.lease).job == "large"]
+    assert len(large_leases) == 1
+    assert not leader.state.workers[large_leases[0].upload_worker].info.site
+
+
 @pytest.mark.parametrize(
     ("encoding", "queue_seconds", "expected_count"),
     [("quantized", 9, 40), ("quantized", 12.5, 32), ("quantized", 60, 20), ("native", 60, 40)],
