@@ -52,4 +52,3 @@ and "Proof" that the journal shows two cases that no rule can tell apart, or a b
 | 7.390 | A task whose leases cannot finish costs a neighbour its share | `scheduling/test_understated_training.py::test_understated_task_yields_to_a_task_that_needs_every_box` | Yes |
 | 10.14 | A fractional NVFlare step count is rounded | `agent/test_nvflare_runner.py::test_sample_count_is_nvflares_weight` | On paper |
 | 10.13 | A positional trainer swaps tensors of equal shapes | `agent/test_returned_arrays.py::test_exchanged_copies_need_a_declared_order` | Yes, and proof |
-| 16.55 | Small updates starve a task whose update needs most of a gateway's spool | `leadership/test_gateway_congestion.py::test_job_gets_one_lease_while_smaller_updates_hold_its_spool` | No |

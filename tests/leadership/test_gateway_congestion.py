@@ -134,7 +134,6 @@ def test_withheld_job_leaves_its_boxes_only_to_one_that_cannot_take_its_spool(up
         assert counts["small"] <= 4
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 16.55")
 def test_job_gets_one_lease_while_smaller_updates_hold_its_spool():
     leader = start_site(gateway_count=1, update_count=20, box_count=10)
     assert len(leader.collect_grants(2)) == 10

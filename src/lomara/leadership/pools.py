@@ -75,10 +75,13 @@ class WorkerPools:
         """Whether the box waits for its gateways' spools, because one can hold the job's update.
 
         The centre is sized for sums, and a full spool often means that it is already too slow.
+        A job's only lease at the site does not wait, because smaller updates can starve it.
         """
         router = self._find_site_router(box)
         workers = router.pool.values() if router else ()
-        return any(job.upload_bytes <= worker.info.spool_bytes for worker in workers)
+        if not any(job.upload_bytes <= worker.info.spool_bytes for worker in workers):
+            return False
+        return any(not job.leases.keys().isdisjoint(worker.boxes.keys()) for worker in workers)
 
     def compute_max_substitute_bytes(self, job: Job, box: Box) -> int:
         """Return the largest update of a job that may use `box` while `job` waits for spool.
