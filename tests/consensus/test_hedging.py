@@ -9,7 +9,7 @@ import pytest
 from deterministic.environment import VirtualLoop
 
 from lomara.consensus import client as client_module
-from lomara.consensus.client import EtcdClient
+from lomara.consensus.client import EtcdClient, EtcdError
 from lomara.consensus.messages import TransactionResult, get_key, put_key
 from lomara.protocol.errors import LomaraError
 
@@ -37,6 +37,9 @@ class SlowEtcd(EtcdClient):
             delay += self._idle_time - now
         await asyncio.sleep(delay)
         return TransactionResult(succeeded=True)
+
+    async def get_versions(self, endpoint, timeout):
+        return None
 
     async def append(self, payload=PAYLOAD):
         await self.write([], [put_key(b"key", payload)], timeout=1.5)
@@ -99,3 +102,42 @@ def test_extension_for_slowness_is_bounded(run_virtually):
         return asyncio.get_running_loop().time() - start_time
 
     assert 9.5 < run_virtually(measure_failure()) < 11
+
+
+class StalledEtcd(EtcdClient):
+    """No write commits, although the first member has a leader."""
+
+    def __init__(self, endpoints, reachable_endpoints):
+        super().__init__(lambda: endpoints, ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT))
+        self._reachable_endpoints = reachable_endpoints
+
+    async def _send(self, endpoint, path, payload, response_type, timeout):
+        is_proposal = payload is not None and b"success" in payload
+        if is_proposal or endpoint not in self._reachable_endpoints:
+            await asyncio.sleep(timeout)
+            raise EtcdError(f"{endpoint}: TimeoutError")
+        return TransactionResult(succeeded=True)
+
+
+@pytest.mark.parametrize(
+    ("endpoints", "reachable_endpoints", "has_quorum"),
+    [("abc", "a", False), ("abc", "ac", True), ("abcde", "ab", False), ("abcde", "abe", True)],
+)
+def test_stalled_write_reports_a_lost_quorum_only_without_a_reachable_majority(
+    run_virtually, endpoints, reachable_endpoints, has_quorum
+):
+    async def list_report_times():
+        loop, report_times = asyncio.get_running_loop(), []
+        start_time = loop.time()
+        with pytest.raises(LomaraError, match="no quorum"):
+            await StalledEtcd(list(endpoints), list(reachable_endpoints)).write(
+                [],
+                [put_key(b"key", b"small")],
+                timeout=1.5,
+                slow_timeout=10.0,
+                on_quorum_lost=lambda: report_times.append(loop.time() - start_time),
+            )
+        return report_times
+
+    expected_times = [] if has_quorum else [pytest.approx(3, abs=0.1)]
+    assert run_virtually(list_report_times())[:1] == expected_times

@@ -1,6 +1,7 @@
 """Node faults on a cluster that is training."""
 
 import asyncio
+import contextlib
 import time
 from collections.abc import Callable
 
@@ -9,7 +10,10 @@ from support.training import TASK_NAME, run_training, wait_for_new_version
 from support.waiting import wait_until
 
 from lomara.client import Client
-from lomara.config import COORDINATOR_PORT
+from lomara.config import COORDINATOR_PORT, NodeConfig
+from lomara.consensus.client import EtcdError
+from lomara.consensus.endpoints import create_etcd_client
+from lomara.consensus.messages import MemberStatus
 from lomara.protocol.errors import LomaraError
 from lomara.simulation.clock import WorkloadClock
 from lomara.simulation.faults.injector import FaultInjector
@@ -44,6 +48,33 @@ def test_cut_off_leader_refuses_reads_while_the_majority_publishes(
             with Client(profile, coordinators=[address]) as client:
                 assert client.get_version(TASK_NAME).number >= latest_number
             cluster.wait_until_ready()
+
+
+async def transfer_etcd_leadership(node: NodeConfig) -> None:
+    async with create_etcd_client(node) as client:
+        own_url, *other_urls = client.list_endpoints()
+        status = await client.call(own_url, "maintenance/status", {}, MemberStatus, 5.0)
+        request = {"targetID": status.header.member_id}
+        for url in other_urls:
+            with contextlib.suppress(EtcdError):  # Every member but the leader refuses.
+                await client.call(url, "maintenance/transfer-leadership", request, dict, 5.0)
+
+
+def test_leader_of_etcd_that_can_only_receive_refuses_reads(start_cluster: StartCluster) -> None:
+    """Its member learns of the next Raft leader, which sends it no entries."""
+    injector = start_cluster(partitionable=True)
+    cluster = injector.cluster
+    with run_training(cluster):
+        (leader,) = nodes = asyncio.run(injector.select_nodes("leader"))
+        asyncio.run(transfer_etcd_leadership(cluster._load_node_config(leader)))
+        asyncio.run(injector.start_fault("partition", nodes, direction="outbound"))
+        address = cluster.config.get_node(leader).get_public_address(COORDINATOR_PORT)
+        profile = cluster.directory.operator_directory
+        with Client(profile, coordinators=[address], retry_seconds=0) as client:
+            with pytest.raises(LomaraError) as caught:
+                client.get_version(TASK_NAME)
+            assert caught.value.code == "no_quorum"
+        injector.end_fault("partition", nodes)
 
 
 def test_worker_that_can_only_send_loses_its_session(start_cluster: StartCluster) -> None:

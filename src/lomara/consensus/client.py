@@ -223,13 +223,15 @@ class EtcdClient:
         It must be idempotent, even if a duplicate runs much later. Raises no_quorum after
         timeout seconds, and the outcome is then unknown. slow_timeout applies instead while etcd
         is slow or has no leader, unless the preferred member's copy contradicts `comparisons`.
-        on_quorum_lost is called whenever that member has no leader after `timeout`.
+        on_quorum_lost is called whenever that member has no leader after `timeout`, and if no
+        majority of the members is then reachable for another `timeout`.
         """
         request = {"compare": comparisons, "success": success, "failure": failure}
         size = sum(len(item["request_put"]["value"]) for item in success if "request_put" in item)
         timeout_limit = max(timeout, slow_timeout)
         sent_count = failed_count = 0
         has_seen_election = False
+        reachability_check: asyncio.Task[None] | None = None
 
         async def send(endpoint: str, is_fallback: bool) -> TransactionResult:
             nonlocal sent_count, failed_count, has_seen_election
@@ -248,8 +250,16 @@ class EtcdClient:
                 has_seen_election |= _NO_LEADER_TEXT in str(error)
                 raise
 
+        async def check_reachability() -> None:
+            """A member that can only receive still has a leader, and an outdated copy."""
+            if await self._count_reachable_members(timeout) <= len(self._get_endpoints()) / 2:
+                on_quorum_lost()
+
         async def may_commit_later(endpoint: str, is_waiting: bool) -> bool:
             """A member evaluates a transaction without operations locally, if it has a leader."""
+            nonlocal reachability_check
+            if reachability_check is None or reachability_check.done():
+                reachability_check = asyncio.create_task(check_reachability())
             check, seconds = {"compare": comparisons}, SLOWNESS_CHECK_SECONDS
             try:
                 result = await self.call(endpoint, "kv/txn", check, TransactionResult, seconds)
@@ -262,7 +272,17 @@ class EtcdClient:
         extension = _Extension(timeout_limit - timeout, may_commit_later)
         transfer_seconds = size / HEDGE_BYTES_PER_SECOND
         latency = self._write_latency
-        return await self._send_hedged(send, latency, timeout, transfer_seconds, extension)
+        try:
+            return await self._send_hedged(send, latency, timeout, transfer_seconds, extension)
+        finally:
+            if reachability_check:
+                reachability_check.cancel()
+
+    async def _count_reachable_members(self, timeout: float) -> int:
+        """A member answers for its version without its disk or a quorum."""
+        requests = [self.get_versions(endpoint, timeout) for endpoint in self._get_endpoints()]
+        answers = await asyncio.gather(*requests, return_exceptions=True)
+        return sum(not isinstance(answer, BaseException) for answer in answers)
 
     async def compact_history(self, timeout: float) -> None:
         """Free deleted and replaced values. Raises no_quorum after timeout seconds."""
