@@ -23,6 +23,7 @@ A file describes the commit that it names, and [the docs](../docs/architecture.m
 - [The leader's cost per lease](leader-cost.md)
 - [One leader with 1,000 tasks](many-tasks.md)
 - [Cells: several logs behind one cluster](cells.md)
+- [Dividing quotas by what each cell can do now](cell-quotas.md)
 - [Cells as processes](cell-processes.md)
 - [One replaying follower for each cell](standby.md)
 - [Joins and departures go behind results](joins.md)

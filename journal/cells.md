@@ -80,8 +80,7 @@ unbounded lag, which kept it at 0.
 four times the CPU, because every cell plans all 200 jobs. At 75,000 boxes, the 200 entitlements from the cells' samples were 0.975 to 1.016 times those of one cell.
 
 A cell samples about 1,000 boxes for each dataset, so a rare dataset is complete. A new root leader has no solution, and its first estimate ignores the datasets,
-so it corrects that by the totals in the quotas. The remainder of a small `max_leases` rotates by round, and goes first to the cells that have unused boxes:
-a fixed division could leave `min_updates` out of reach for good.
+so it corrects that by the totals in the quotas. `max_leases` and the evaluations have [their own rules](cell-quotas.md).
 
 ## Other rules
 

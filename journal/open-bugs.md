@@ -15,11 +15,6 @@ and "Proof" that the journal shows two cases that no rule can tell apart, or a b
 | K45 | Cells divide a few contended boxes, and small tasks miss the share | `scheduling/test_small_cells.py::test_tasks_that_compete_for_forty_boxes_keep_their_shares` | Yes |
 | 4.4 | One aggregation exceeds the memory budget | `aggregator/test_rounds.py::test_one_aggregation_fits_the_memory_budget` | Yes |
 | 4.11 | A late box has no partners | `core/test_min_sum_size.py::test_last_box_has_partners_after_a_slow_box_of_another_site_vanishes` | Proof |
-| 12.12 | With cells, a lowered `max_leases` is exceeded | `cells/test_known_stalls.py::test_lowered_max_leases_limits_the_sum_of_the_cells` | No |
-| 13.1 | A held-out site in another cell never evaluates | `cells/test_known_stalls.py::test_site_that_only_evaluates_gets_a_lease_of_a_task_with_max_leases` | No |
-| 13.2 | A small `max_leases` stays in one cell | `cells/test_known_stalls.py::test_both_sites_train_a_task_with_one_lease` | No |
-| 13.4 | A family with samples in different cells cannot train merged | `cells/test_known_stalls.py::test_merged_update_counts_if_its_empty_member_has_samples_elsewhere` | No |
-| 13.5 | A moved site's boxes never train again after `task recover` | `cells/test_known_stalls.py::test_box_whose_update_a_recovery_discarded_may_train_again` | No |
 | 13.16 | The scheduler suspends a lease on a box without suspension | `scheduling/test_known_defects.py::test_no_lease_is_suspended_on_a_box_without_suspension` | No |
 | 9.11 | Two survivors on 2 Gbit/s miss the share at full size, and etcd has short elections | None; `benchmarks/narrow_links.py` shows a scaled case | Yes |
 | 9.12 | With 300,000 boxes, one etcd election is unexplained, and five coordinators miss the share by 0.001 | None; it needs [separate machines](full-size-after.md) | Yes |

@@ -7,13 +7,13 @@ import pytest
 from msgspec.structs import replace
 from support.scheduling import create_boxes, create_task, create_workload
 
+from lomara.core.cells.state import Quota
 from lomara.core.commands import ChangeTask, UpdateTask
 from lomara.leadership.cells.frames import JobSupply
-from lomara.leadership.cells.quotas import discount_supplies
+from lomara.leadership.cells.quotas import discount_supplies, reserve_evaluation_slots
 from lomara.protocol.box import Capacity
 from lomara.scheduling.division import (
     SAMPLE_SIZE_PER_DATASET,
-    apportion_count,
     divide_entitlements,
     sample_fleet,
 )
@@ -39,20 +39,16 @@ def test_cell_in_which_a_job_lags_keeps_a_part_of_its_entitlement():
     assert least_lag == 10 > more_lag > unbounded_lag > 1
 
 
-def test_every_cell_gets_its_part_of_a_small_limit_over_time():
-    weights, max_counts = np.array([5.0, 3.0, 1.0, 1.0]), np.full(4, np.inf)
-
-    counts = np.array([apportion_count(2, weights, max_counts, x / 100) for x in range(100)])
-
-    assert set(counts.sum(axis=1)) == {2}
-    assert counts.mean(axis=0) == pytest.approx([1.0, 0.6, 0.2, 0.2])
-
-
 @pytest.mark.parametrize(
-    ("max_counts", "expected"), [([1, 20, 0], [1, 9, 0]), ([2, 1, 1], [5, 4, 1])]
+    ("evaluation_counts", "expected"),
+    [([1, 1, 0], [6, 2, 0]), ([0, 0, 2], [4.5, 1.5, 2]), ([0, 0, 50], [3, 1, 4])],
 )
-def test_limit_goes_to_the_cells_that_can_use_it(max_counts, expected):
-    assert apportion_count(10, np.array([1.0, 1.0, 0.0]), np.array(max_counts), 0.5) == expected
+def test_evaluations_take_up_to_half_of_the_entitlement(evaluation_counts, expected):
+    quotas = [Quota(slot_count) for slot_count in (6.0, 2.0, 0.0)]
+
+    quotas = reserve_evaluation_slots(quotas, np.array(evaluation_counts, dtype=float), 0.5)
+
+    assert [quota.slot_count for quota in quotas] == pytest.approx(expected)
 
 
 def test_pauses_do_not_repeat_the_samples_of_the_cells():

@@ -10,7 +10,7 @@ LOCAL_FIELDS = {
     Job: "name members tenants scalars task_ids frozen_bytes quantization demand demand_time "
     "open_round sealed_round leases contributors norms norm_rejections invalid_boxes empty_members "
     "pending_evaluations evaluation_review_time mean_patch_count quota is_stalled next_leases "
-    "review_index queued_leases",
+    "review_index queued_leases moved_contributors",
     Task: "job versions kept_versions panel open_evaluations evaluation_retries running_count "
     "acknowledged_count site_update_counts error_counts site_error_counts last_errors "
     "last_rejection",

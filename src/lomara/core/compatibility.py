@@ -43,6 +43,21 @@ def prepares_rollback(state: ClusterState) -> bool:
     return _has_version_5(state)
 
 
+def resets_lowered_lease_quotas(state: ClusterState) -> bool:
+    """Whether a lowered max_leases sets each cell's part to 0, until the root divides it again."""
+    return _has_version_5(state)
+
+
+def counts_sampled_boxes(state: ClusterState) -> bool:
+    """Whether a RoundCount may have sampled_counts."""
+    return _has_version_5(state)
+
+
+def releases_moved_contributors(state: ClusterState) -> bool:
+    """Whether a job has moved_contributors, and so a cell may send ContributorsReleased."""
+    return _has_version_5(state)
+
+
 def keeps_reopened_metrics(state: ClusterState) -> bool:
     """Whether each sum has the training metrics of its updates, for a reopened round."""
     return _has_version_5(state)

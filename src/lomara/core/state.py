@@ -381,6 +381,8 @@ class Job(Struct):
     review_index: int = 0  # Of the task with which its next review of evaluations starts.
     # In the root: RevokeTraining was sent, and every definition since then has been stalled.
     is_training_revoked: bool = False
+    # By box name: the site of each box that was in `contributors` when its site left this cell.
+    moved_contributors: dict[str, str] = {}
 
     @property
     def missing_site_count(self) -> int:

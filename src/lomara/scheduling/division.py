@@ -10,7 +10,6 @@ from collections.abc import Sequence
 
 import numpy as np
 from msgspec.structs import replace
-from numpy.typing import NDArray
 
 from lomara.core.state import ClusterState
 from lomara.protocol.box import Capacity
@@ -257,28 +256,3 @@ def divide_entitlements(
     slot_counts = compute_slot_counts()
     scales: FloatArray = entitlements / slot_counts.sum(axis=1).clip(_EPSILON)
     return slot_counts * scales[:, None]
-
-
-def apportion_count(
-    count: int, weights: FloatArray, max_counts: NDArray[np.number], rotation: float
-) -> list[int]:
-    """Divide `count` by weight, and exceed max_counts only by what all of them leave.
-
-    Over rotations that cover [0, 1) evenly, each item's mean is its exact part.
-    """
-    weights = weights + _EPSILON
-    limits = max_counts.astype(float)
-    if limits.sum() <= count:
-        parts = limits + (count - limits.sum()) * weights / weights.sum()
-    else:
-        parts, is_open = np.zeros(len(weights)), np.ones(len(weights), dtype=bool)
-        while True:
-            remaining_count = count - parts[~is_open].sum()
-            parts[is_open] = remaining_count * weights[is_open] / weights[is_open].sum()
-            is_over = parts > limits
-            if not is_over.any():
-                break
-            parts[is_over], is_open[is_over] = limits[is_over], False
-    ends = np.floor(np.cumsum(parts).round(6) + rotation).astype(int)
-    counts: list[int] = np.diff(ends, prepend=0).tolist()
-    return counts

@@ -4,7 +4,7 @@ from collections.abc import Callable
 from typing import assert_never
 
 from lomara.core import commands
-from lomara.core.cells import counts, membership, messages, moves, outbox, parts
+from lomara.core.cells import contributors, counts, membership, messages, moves, outbox, parts
 from lomara.core.cells.changes import send_changes
 from lomara.core.cells.replicas import apply_definitions
 from lomara.core.context import Context
@@ -45,6 +45,8 @@ def apply_messages(
                 moves.deliver_site(context, message)
             case messages.ResidualsMoved():
                 moves.deliver_residual_history(state, message)
+            case messages.ContributorsReleased():
+                contributors.deliver_release(context, message)
             case (
                 commands.EnrolBox()
                 | commands.RevokeTraining()

@@ -231,6 +231,15 @@ class ResidualsMoved(Tagged):
     history_id: int
 
 
+class ContributorsReleased(Tagged):
+    """A recovery has discarded these boxes' updates in a cell that their site has left."""
+
+    site: str
+    tasks: list[TaskKey]
+    latest_version: int
+    boxes: list[str]
+
+
 Message = (
     RootSettings
     | ForwardedCommand
@@ -239,6 +248,7 @@ Message = (
     | SiteMoving
     | SiteExported
     | ResidualsMoved
+    | ContributorsReleased
     | JobsChanged
     | QuotasChanged
     | MediansChanged

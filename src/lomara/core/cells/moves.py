@@ -19,7 +19,7 @@ from lomara.core.cells.messages import (
 )
 from lomara.core.cells.outbox import broadcast_setting, send_message, send_to_root
 from lomara.core.cells.state import SiteMove
-from lomara.core.compatibility import moves_residual_history
+from lomara.core.compatibility import moves_residual_history, releases_moved_contributors
 from lomara.core.context import Context
 from lomara.core.evaluations.comparison import is_empty_result
 from lomara.core.jobs.demand import refresh_evaluations
@@ -92,6 +92,10 @@ def _export_site(context: Context, site: str, move: SiteMove, boxes: list[Box]) 
     if moves_residual_history(state):
         history_id = state.residual_history_ids.pop(site, state.history_id)
         deliver_residual_history(state, ResidualsMoved(site, move.target, history_id))
+    if releases_moved_contributors(state):
+        for job in state.jobs.values():
+            job.moved_contributors |= dict.fromkeys(sorted(job.contributors & names), site)
+            job.contributors -= names
     remove_boxes(context, [box.name for box in boxes])
     if state.is_root:
         deliver_site(context, message)

@@ -175,7 +175,7 @@ def _append_versions(context: Context, job: Job, definition: JobDefinition) -> N
         task = state.tasks[item.spec.name]
         number = definition.latest_version
         task.versions.append(_create_version(state, item.model_id, number, update_count))
-    job.contributors = set()
+    job.contributors, job.moved_contributors = set(), {}
     if job.sealed_round:  # A rollback publishes without one.
         end_sealed_round(context, job, job.sealed_round)
 

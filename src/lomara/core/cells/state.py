@@ -53,6 +53,8 @@ class RoundCount(Record):
     pending_sums: tuple[PendingSum, ...] = ()
     sites: tuple[str, ...] = ()  # Of box_count, sorted. Listed only if min_sites exceeds 1.
     extra_update_count: int = 0  # The updates beyond box_count. No rule reads it.
+    # By member of a merged job: the further online boxes that are known to have samples of it.
+    sampled_counts: dict[str, int] = field(default_factory=dict)
 
 
 class Quota(Record):
@@ -61,7 +63,7 @@ class Quota(Record):
     slot_count: float | None = None  # Of its entitlement. None: the root has yet to divide it.
     # The cell's online boxes that offered the job at that time. 0: slot_count is independent of it.
     box_count: float = 0.0
-    fraction: float = 1.0  # slot_count over the whole entitlement.
+    fraction: float = 1.0  # Of the training of all cells.
     can_publish: bool = True  # At least min_updates online boxes of all cells can run it.
     max_leases: int = 0  # If the job has that limit.
     total_slot_count: float = 0.0  # Of all cells. The root's next leader starts from it.

@@ -299,6 +299,7 @@ def _create_child(state: ClusterState, parent: Job, group: list[str]) -> Job:
         child.open_round = create_round(state)
     child.open_round = _inherit_round(state, parent.open_round, child.open_round.id, group)
     child.contributors = parent.contributors - parent.open_round.refused_boxes
+    child.moved_contributors = dict(parent.moved_contributors)
     child.empty_members = dict(parent.empty_members)
     child.invalid_boxes = set(parent.invalid_boxes)
     child.mean_patch_count = parent.mean_patch_count

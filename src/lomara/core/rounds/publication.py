@@ -128,7 +128,7 @@ def end_sealed_round(context: Context, job: Job, sealed: Round) -> None:
 def append_version(context: Context, job: Job, task: Task, version: Version) -> None:
     """Make `version` the latest of a member of `job`."""
     task.versions.append(version)
-    job.contributors = set()
+    job.contributors, job.moved_contributors = set(), {}
     apply_retention(context, task)
     finish_if_complete(context.state, task, job)
 

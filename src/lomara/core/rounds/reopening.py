@@ -7,6 +7,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from lomara.core.blobs import release_blob
+from lomara.core.cells.contributors import release_moved_contributors
 from lomara.core.cells.state import PendingSum, Reopening
 from lomara.core.context import Context
 from lomara.core.jobs.demand import get_latest_version
@@ -121,9 +122,10 @@ def rebuild_round(context: Context, job: Job, reopening: Reopening) -> None:
     for group in list_sum_groups(job):
         if reopening.is_rollback or group.has_any_blob(reopening.discarded_blob_ids):
             # The boxes of the discarded updates may train again.
-            job.contributors -= get_boxes(
-                entry for entry in group.entries if entry.base_version == latest_version
-            )
+            boxes = get_boxes(x for x in group.entries if x.base_version == latest_version)
+            job.contributors -= boxes
+            if not group.has_any_blob(state.remote_blobs):
+                release_moved_contributors(state, job, boxes)
         elif not group.has_any_blob(state.remote_blobs):  # Another cell keeps its own part.
             append_updates(rebuilt, job.tasks, group)
             continue

@@ -8,7 +8,12 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from lomara.core.compatibility import has_evaluation_record, keeps_reserved_sums, tracks_key_effects
+from lomara.core.compatibility import (
+    has_evaluation_record,
+    keeps_reserved_sums,
+    resets_lowered_lease_quotas,
+    tracks_key_effects,
+)
 from lomara.core.context import Context
 from lomara.core.evaluations.ranking import record_ranking
 from lomara.core.evaluations.results import discard_evaluations, restart_evaluations
@@ -366,6 +371,7 @@ def adopt_specs(context: Context, job: Job, previous_specs: list[TaskSpec]) -> N
     tasks = [context.state.tasks[name] for name in job.tasks]
     readmit_refused_boxes(job)
     review_limits(context, job)
+    _reset_lowered_lease_quota(context.state, job, previous_specs)
     job.open_round.due_time = None
     apply_site_selection(context, job)
     if job.open_round.box_count < job.spec.min_updates or job.missing_site_count:
@@ -381,6 +387,14 @@ def adopt_specs(context: Context, job: Job, previous_specs: list[TaskSpec]) -> N
     revoke_unusable_leases(context, job)
     # An observer derives what it knows of a job from the spec that the job had at first.
     context.observer.on_job_removed(job)
+
+
+def _reset_lowered_lease_quota(state: ClusterState, job: Job, previous: list[TaskSpec]) -> None:
+    """Only the root can know whether the leases of all cells are below the new max_leases."""
+    limit = job.spec.max_leases
+    is_lowered = limit and all(x.max_leases is None or limit < x.max_leases for x in previous)
+    if is_lowered and job.quota and resets_lowered_lease_quotas(state):
+        job.quota = replace(job.quota, max_leases=0)
 
 
 def _update_rankings(task: Task, previous: TaskSpec) -> None:

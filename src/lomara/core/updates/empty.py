@@ -70,21 +70,50 @@ def _is_member_scarce(
     state: ClusterState, job: Job, task: str, uploaded_boxes: Container[str]
 ) -> bool:
     """Whether the open round lacks the task's minimum even with the boxes known to have samples."""
+    remote, missing_count = job.open_round.remote, _count_missing_boxes(state, job, task)
+    missing_count -= remote.sampled_counts.get(task, 0) if remote else 0
+    return bool(_subtract_sampled_boxes(state, job, {task: missing_count}, uploaded_boxes))
+
+
+def count_sampled_boxes(state: ClusterState, job: Job) -> dict[str, int]:
+    """Return this cell's RoundCount.sampled_counts, each up to the number that the round lacks."""
+    missing_counts = {task: _count_missing_boxes(state, job, task) for task in job.tasks}
+    remaining_counts = _subtract_sampled_boxes(state, job, missing_counts, ())
+    counts = {task: x - remaining_counts.get(task, 0) for task, x in missing_counts.items()}
+    return {task: count for task, count in counts.items() if count > 0}
+
+
+def _count_missing_boxes(state: ClusterState, job: Job, task: str) -> int:
     current = job.open_round
-    missing_count = get_member_minimum(state, current, task) - count_member_boxes(current, task)
+    return get_member_minimum(state, current, task) - count_member_boxes(current, task)
+
+
+def _subtract_sampled_boxes(
+    state: ClusterState, job: Job, missing_counts: dict[str, int], uploaded_boxes: Container[str]
+) -> dict[str, int]:
+    """Return the positive counts that remain with this cell's boxes known to have samples."""
+    current = job.open_round
+    counts = {task: count for task, count in missing_counts.items() if count > 0}
     for name, empty_members in job.empty_members.items():
-        if missing_count <= 0:
+        if not counts:
             break
-        if task in empty_members:
+        tasks = [
+            task
+            for task in counts
+            if task not in empty_members
+            and (name not in current.boxes or name in current.empty_boxes.get(task, ()))
+        ]
+        if not tasks or (box := state.boxes.get(name)) is None:
             continue
-        box = state.boxes.get(name)
-        is_counted = name in current.boxes and name not in current.empty_boxes.get(task, ())
-        if box and not is_counted:
-            missing_count -= name in uploaded_boxes or (
-                box.worker is not None
-                and is_job_offered(box.capacity, job.spec, job.tenants, job.tasks)
-            )
-    return missing_count > 0
+        if name in uploaded_boxes or (
+            box.worker is not None
+            and is_job_offered(box.capacity, job.spec, job.tenants, job.tasks)
+        ):
+            for task in tasks:
+                counts[task] -= 1
+                if not counts[task]:
+                    del counts[task]
+    return counts
 
 
 def _exclude_boxes(job: Job, leases: Sequence[Lease], scarce_members: Sequence[str]) -> None:

@@ -28,6 +28,11 @@ class JobReport(Record):
     # With max_leases: the most leases that the cell may hold now, and those that it could use.
     reserved_lease_count: int = 0
     usable_lease_count: int = 0
+    running_count: int | None = None  # Likewise. Release 0.5.0 reports neither this nor the next.
+    evaluation_count: int = 0  # The boxes that evaluate the job, or only wait for a lease to do so.
+
+    def get_running_count(self) -> int:
+        return self.reserved_lease_count if self.running_count is None else self.running_count
 
 
 class NormReport(Record):

@@ -2,15 +2,21 @@
 
 import math
 from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
 
 import numpy as np
+from msgspec.structs import replace
 
 from lomara.core.cells.state import Quota
 from lomara.core.state import ClusterState, Job
 from lomara.leadership.cells.frames import JobReport, JobSupply
+from lomara.leadership.cells.lease_limits import LeaseDivider, fill_parts
+from lomara.leadership.cells.reports import record_leases
 from lomara.protocol.cells import ROOT_CELL
+from lomara.protocol.tasks import TaskSpec
 from lomara.scheduling import policy
-from lomara.scheduling.division import ClusterPlanner, apportion_count, divide_entitlements
+from lomara.scheduling.division import ClusterPlanner, divide_entitlements
+from lomara.scheduling.drf import FloatArray
 
 # Cluster seconds between two divisions of the entitlements.
 DIVISION_INTERVAL_SECONDS = 1.0
@@ -18,19 +24,31 @@ DIVISION_INTERVAL_SECONDS = 1.0
 SLOT_TOLERANCE = 0.005
 # A job's supply in a cell counts 1/e as much for this much more lag than its least in any cell.
 LAG_SCALE_SECONDS = 30.0
-# The cells that get the remainder of a max_leases change by this fraction of all in each round.
-_ROTATION_STEP = (math.sqrt(5) - 1) / 2
+# A cell is entitled to the mean of its evaluations over about this many cluster seconds.
+EVALUATION_MEAN_SECONDS = 20.0
+MAX_EVALUATION_FRACTION = 0.5  # Of the entitlement of a job that also trains.
 
 ReportsByCell = Mapping[int, Mapping[str, JobReport]]
+
+
+@dataclass(slots=True)
+class _JobPlan:
+    """Its lists and arrays are in the order of the reports."""
+
+    job: Job
+    lease_divider: LeaseDivider
+    evaluation_slot_counts: FloatArray  # The recent mean of each cell's evaluation_count.
+    divided: list[Quota] | None = None  # By the supply for training.
+    sent: list[Quota] | None = None
+    sent_spec: TaskSpec | None = None  # A change of the spec can reset the cells' quotas.
 
 
 class QuotaPlanner:
     def __init__(self, state: ClusterState, planner: ClusterPlanner) -> None:
         self._state = state
         self._planner = planner
-        self._next_division_time = -math.inf
-        self._divided: dict[str, list[Quota]] = {}  # By job name, then as in the reports.
-        self._sent: dict[str, tuple[Job, list[Quota | None]]] = {}  # Likewise.
+        self._division_time = -math.inf
+        self._plans: dict[str, _JobPlan] = {}  # By job name.
         # By cell: the sequence of its last QuotasChanged, at most.
         self._quota_sequences: dict[int, int] = {}
 
@@ -44,28 +62,39 @@ class QuotaPlanner:
         state = self._state
         for cell in applied_sequences.keys() - self._quota_sequences.keys():
             self._quota_sequences[cell] = state.peers[cell].last_sequence
-            self._next_division_time, self._divided, self._sent = -math.inf, {}, {}
+            self._division_time, self._plans = -math.inf, {}
         # A cell's reserved_lease_count is an upper bound only once it has applied its quotas.
         if any(applied_sequences[cell] < x for cell, x in self._quota_sequences.items()):
             return {}
         jobs = [job for job in state.list_active_jobs() if job.spec.max_leases]
-        if state.time >= self._next_division_time or self._planner.take_change():
-            self._next_division_time = state.time + DIVISION_INTERVAL_SECONDS
+        seconds = state.time - self._division_time
+        if seconds >= DIVISION_INTERVAL_SECONDS or self._planner.take_change():
+            self._division_time = state.time
+            self._plans = {x: y for x, y in self._plans.items() if state.jobs.get(x) is y.job}
             self._divide_entitlements(reports, usable_slot_counts)
-            self._sent = {name: x for name, x in self._sent.items() if state.jobs.get(name) is x[0]}
             jobs = list(state.list_active_jobs())
+            self._record_evaluations(jobs, reports, seconds)
         changes: dict[int, dict[str, Quota]] = {}
         for job in jobs:
-            if quotas := self._create_quotas(job, reports):
-                previous_job, sent = self._sent.get(job.name, (None, []))
-                sent = sent if previous_job is job else [None] * len(quotas)
-                for index, (cell, quota) in enumerate(zip(reports, quotas, strict=True)):
-                    if _differs(quota, sent[index]):
-                        sent[index] = changes.setdefault(cell, {})[job.name] = quota
-                self._sent[job.name] = job, sent
+            plan = self._get_plan(job, len(reports))
+            if quotas := self._create_quotas(plan, reports):
+                sent = plan.sent if plan.sent_spec is job.spec else None
+                for index, cell in enumerate(reports):
+                    if sent is None or _differs(quotas[index], sent[index]):
+                        changes.setdefault(cell, {})[job.name] = quotas[index]
+                    else:
+                        quotas[index] = sent[index]
+                plan.sent, plan.sent_spec = quotas, job.spec
         for cell in changes.keys() - {ROOT_CELL}:
             self._quota_sequences[cell] = state.peers[cell].last_sequence + 1
         return changes
+
+    def _get_plan(self, job: Job, cell_count: int) -> _JobPlan:
+        plan = self._plans.get(job.name)
+        if plan is None or plan.job is not job:
+            divider = LeaseDivider(self._state, job, cell_count)
+            plan = self._plans[job.name] = _JobPlan(job, divider, np.zeros(cell_count))
+        return plan
 
     def _divide_entitlements(
         self, reports: ReportsByCell, usable_slot_counts: Sequence[float]
@@ -89,22 +118,42 @@ class QuotaPlanner:
             np.array([discount_supplies(row) for row in supplies.values()]),
             np.array(usable_slot_counts),
         )
-        self._divided = {}
+        for plan in self._plans.values():
+            plan.divided = None
         for (name, row), counts in zip(supplies.items(), slot_counts.tolist(), strict=True):
-            spec, total = self._state.jobs[name].spec, sum(counts)
-            min_count = 1 if spec.max_versions == 0 else spec.min_updates
+            job, total = self._state.jobs[name], sum(counts)
+            min_count = 1 if job.spec.max_versions == 0 else job.spec.min_updates
             can_publish = sum(x.eligible_count for x in row) >= min_count
-            self._divided[name] = [
+            self._get_plan(job, len(reports)).divided = [
                 Quota(
                     count, x.offering_count, count / total if total else 0.0, can_publish, 0, total
                 )
                 for count, x in zip(counts, row, strict=True)
             ]
 
-    def _create_quotas(self, job: Job, reports: ReportsByCell) -> list[Quota] | None:
-        divided, max_leases = self._divided.get(job.name), job.spec.max_leases
-        if max_leases is None:
-            return divided
+    def _record_evaluations(self, jobs: list[Job], reports: ReportsByCell, seconds: float) -> None:
+        """Add the last `seconds` to each job's evaluation_slot_counts."""
+        weight = 1 - math.exp(-seconds / EVALUATION_MEAN_SECONDS)
+        for job in jobs:
+            if job.spec.evaluation_box_count:
+                found = (by_job.get(job.name) for by_job in reports.values())
+                counts = np.array([report.evaluation_count if report else 0 for report in found])
+                means = self._get_plan(job, len(reports)).evaluation_slot_counts
+                means += weight * (counts - means)
+
+    def _create_quotas(self, plan: _JobPlan, reports: ReportsByCell) -> list[Quota] | None:
+        spec, quotas = plan.job.spec, plan.divided
+        if spec.max_leases:
+            quotas = self._divide_max_leases(plan, spec.max_leases, reports)
+        if quotas and spec.evaluation_box_count:
+            max_fraction = 1.0 if spec.max_versions == 0 else MAX_EVALUATION_FRACTION
+            return reserve_evaluation_slots(quotas, plan.evaluation_slot_counts, max_fraction)
+        return quotas and list(quotas)
+
+    def _divide_max_leases(
+        self, plan: _JobPlan, max_leases: int, reports: ReportsByCell
+    ) -> list[Quota] | None:
+        job, divided = plan.job, plan.divided
         job_reports = [x for by_job in reports.values() if (x := by_job.get(job.name))]
         if len(job_reports) < len(reports) or any(
             report.count.revision != job.revision for report in job_reports
@@ -114,28 +163,35 @@ class QuotaPlanner:
             return None
         # A task that has ended has no entitlement, but may need leases to evaluate.
         divided = divided or [Quota(0.0, 0.0, 1 / len(reports), True)] * len(reports)
-        rotation = self._state.time // job.spec.round_seconds * _ROTATION_STEP % 1
+        record_leases(job_reports[0], self._state, job)  # The root has granted since its report.
         weights = np.array([quota.fraction for quota in divided])
-        even_counts = apportion_count(max_leases, weights, np.full(len(weights), np.inf), rotation)
-        usable_counts = np.array([report.usable_lease_count for report in job_reports])
-        lease_counts = apportion_count(max_leases, weights, usable_counts, rotation)
-        reserved_counts = [report.reserved_lease_count for report in job_reports]
-        own_limit = job.quota.max_leases if job.quota else 0
-        reserved_counts[0] = max(own_limit, self._state.tasks[job.tasks[0]].running_count)
-        free_count = max(0, max_leases - sum(reserved_counts))
-        total_slot_count = sum(quota.slot_count or 0.0 for quota in divided)
-        quotas = []
-        for quota, even_count, lease_count, reserved_count in zip(
-            divided, even_counts, lease_counts, reserved_counts, strict=True
-        ):
-            limit = min(lease_count, reserved_count + free_count)
-            free_count -= max(0, limit - reserved_count)
-            fraction = even_count / max_leases
-            slot_count = fraction * total_slot_count
-            quotas.append(
-                Quota(slot_count, 0.0, fraction, quota.can_publish, limit, total_slot_count)
-            )
-        return quotas
+        limits = plan.lease_divider.divide(max_leases, weights, job_reports)
+        held_counts = np.maximum(limits, [report.get_running_count() for report in job_reports])
+        total = divided[0].total_slot_count
+        # The more of max_leases the job is entitled to, the more its entitlement follows them.
+        factor = min(total / max_leases, 1.0) if held_counts.any() else 0.0
+        fractions = weights + factor * (held_counts / max(held_counts.sum(), 1) - weights)
+        return [
+            Quota(fraction * total, 0.0, fraction, divided[0].can_publish, limit, total)
+            for fraction, limit in zip(fractions.tolist(), limits, strict=True)
+        ]
+
+
+def reserve_evaluation_slots(
+    quotas: list[Quota], evaluation_slot_counts: FloatArray, max_fraction: float
+) -> list[Quota]:
+    """Raise each cell's slot_count to its evaluations, with up to max_fraction of the entitlement.
+
+    A cell whose boxes only evaluate the job would otherwise give them to any other job.
+    """
+    slot_counts = np.array([quota.slot_count or 0.0 for quota in quotas])
+    total = float(slot_counts.sum())
+    if (evaluation_slot_counts <= slot_counts).all():
+        return list(quotas)
+    scale = min(max_fraction * total / evaluation_slot_counts.sum(), 1.0)
+    min_counts = scale * evaluation_slot_counts
+    parts = fill_parts(total, slot_counts, min_counts, min_counts + total).tolist()
+    return [replace(quota, slot_count=part) for quota, part in zip(quotas, parts, strict=True)]
 
 
 def discount_supplies(supplies: list[JobSupply]) -> list[float]:
@@ -152,10 +208,8 @@ def discount_supplies(supplies: list[JobSupply]) -> list[float]:
     ]
 
 
-def _differs(quota: Quota, previous: Quota | None) -> bool:
+def _differs(quota: Quota, previous: Quota) -> bool:
     """A cell scales its slot_count to its online boxes by itself."""
-    if previous is None:
-        return True
     if (quota.max_leases, quota.can_publish) != (previous.max_leases, previous.can_publish):
         return True
     slot_count = previous.scale_slot_count(quota.box_count)

@@ -3,16 +3,19 @@
 import math
 from collections.abc import Iterator
 from dataclasses import dataclass
+from itertools import islice
 from operator import attrgetter
 
 from msgspec.structs import replace
 
 from lomara.core.cells.state import RoundCount
+from lomara.core.compatibility import counts_sampled_boxes
 from lomara.core.jobs.inputs import find_unreadable_inputs
 from lomara.core.leases.shared import must_await_shared_lease
 from lomara.core.rounds.reopening import list_own_sums
 from lomara.core.rounds.sealing import is_update_expected, iterate_last_round_leases
 from lomara.core.state import ClusterState, Job
+from lomara.core.updates.empty import count_sampled_boxes
 from lomara.core.updates.norm_sample import hash_box_name
 from lomara.core.updates.unacknowledged import find_uploaded_boxes
 from lomara.leadership.cells.frames import JobReport, JobSupply, NormReport
@@ -39,6 +42,7 @@ MAX_REPORTED_NORM_COUNT = 64
 # One scan has the norms of at most this fraction of the jobs, or of this many.
 NORM_SCAN_FRACTION = 1 / 8
 MIN_NORM_SCAN_COUNT = 16
+MAX_EXAMINED_BACKOFF_COUNT = 64  # In one report of a job with max_leases.
 
 
 @dataclass(slots=True)
@@ -156,25 +160,40 @@ def create_job_report(
     """Without a scheduler, which has failed, the rounds still end."""
     report = JobReport(_count_round(state, job), None)
     report.count.is_complete = is_complete
-    running_count = state.tasks[job.tasks[0]].running_count
-    if job.spec.max_leases:
-        report.reserved_lease_count = max(job.quota.max_leases if job.quota else 0, running_count)
     if scheduler is not None:
         with contain_failure("report of a job's supply"):
-            _add_supply(report, scheduler, job, running_count)
+            _add_supply(report, scheduler, job)
+    if job.spec.max_leases:
+        record_leases(report, state, job)
     return report
 
 
-def _add_supply(report: JobReport, scheduler: Scheduler, job: Job, running_count: int) -> None:
+def record_leases(report: JobReport, state: ClusterState, job: Job) -> None:
+    running_count = report.running_count = state.tasks[job.tasks[0]].running_count
+    report.reserved_lease_count = max(job.quota.max_leases if job.quota else 0, running_count)
+    report.usable_lease_count = max(report.usable_lease_count, running_count)
+
+
+def _add_supply(report: JobReport, scheduler: Scheduler, job: Job) -> None:
     planned = scheduler.jobs[job.name]
     report.count.available_count = planned.count_available_boxes()
+    waiting_count = len(job.pending_evaluations.keys() - job.leases)
+    report.evaluation_count = planned.evaluation_lease_count + waiting_count
     if job.spec.max_leases:
-        unused_count = planned.supply.box_count - len(job.contributors) - len(job.leases)
-        report.usable_lease_count = running_count + len(job.pending_evaluations)
-        if planned.is_pending and planned.has_rounds:
-            report.usable_lease_count += max(unused_count, 0)
+        idle_count = _count_untrained_boxes(scheduler, planned) if job.demand == "train" else 0
+        report.usable_lease_count = planned.lease_count + waiting_count + idle_count
     if planned.index >= 0 and scheduler.planner.has_entitlements:
         report.supply = _measure_supply(scheduler, planned)
+
+
+def _count_untrained_boxes(scheduler: Scheduler, planned: JobState) -> int:
+    """Estimate the boxes that may train the job now. The root notices if none of them does."""
+    job, now = planned.job, scheduler.state.time
+    count = planned.supply.box_count - len(job.contributors) - len(job.leases)
+    for name in islice(planned.backoff_boxes, MAX_EXAMINED_BACKOFF_COUNT):
+        if (box := scheduler.fleet.boxes.get(name)) and box.is_online and planned.index >= 0:
+            count -= box.is_available(planned) and now < box.failures.get(job.name, (0, now))[1]
+    return max(count, 0)
 
 
 def _measure_supply(scheduler: Scheduler, job: JobState) -> JobSupply:
@@ -212,6 +231,8 @@ def _count_round(state: ClusterState, job: Job) -> RoundCount:
         awaits_shared_lease=must_await_shared_lease(state, job),
         extra_update_count=len(current.entries) - len(current.boxes),
     )
+    if len(job.tasks) > 1 and counts_sampled_boxes(state):
+        count.sampled_counts = count_sampled_boxes(state, job)
     report_time = state.get_time_after(2 * REPORT_INTERVAL_SECONDS)
     is_abort_near = abort_seconds and report_time >= current.open_time + abort_seconds
     is_thin = current.box_count < job.spec.min_updates or current.empty_boxes

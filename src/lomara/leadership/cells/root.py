@@ -39,9 +39,12 @@ class _CellView:
 def add_counts(counts: Sequence[RoundCount]) -> RoundCount:
     """All are of one revision."""
     empty_counts: Counter[str] = Counter()
+    sampled_counts: Counter[str] = Counter()
     for count in counts:
         if count.empty_counts:
             empty_counts.update(count.empty_counts)
+        if count.sampled_counts:
+            sampled_counts.update(count.sampled_counts)
     return RoundCount(
         revision=counts[0].revision,
         box_count=sum([count.box_count for count in counts]),
@@ -59,6 +62,7 @@ def add_counts(counts: Sequence[RoundCount]) -> RoundCount:
         pending_sums=tuple(item for count in counts for item in count.pending_sums),
         sites=tuple(sorted({site for count in counts for site in count.sites})),
         extra_update_count=sum([count.extra_update_count for count in counts]),
+        sampled_counts=dict(sampled_counts),
     )
 
 
@@ -76,6 +80,10 @@ def _subtract_count(total: RoundCount, own: RoundCount, duplicate_count: int) ->
         held_count=total.held_count - own.held_count,
         uploaded_count=total.uploaded_count - own.uploaded_count,
         sites=total.sites,
+        sampled_counts={
+            name: count - own.sampled_counts.get(name, 0)
+            for name, count in total.sampled_counts.items()
+        },
     )
 
 

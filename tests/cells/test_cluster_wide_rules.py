@@ -1,9 +1,8 @@
-"""Rules that still see one cell where they need the cluster. Each control has one cell."""
+"""Rules that need the state of all cells. Each control has one cell."""
 
 import pytest
 from msgspec.structs import replace
 from support.cells import Cells
-from support.known_bugs import expect_failure
 from support.scenario import FAMILY
 from support.scheduling import create_boxes, create_task, create_workload
 
@@ -17,7 +16,6 @@ from lomara.simulation.virtual import simulator
 from lomara.verification import history
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="12.12")
 def test_lowered_max_leases_limits_the_sum_of_the_cells():
     cells = Cells()
     cells.submit(max_leases=6)
@@ -31,7 +29,7 @@ def test_lowered_max_leases_limits_the_sum_of_the_cells():
     assert sum(cell.get_job().lease_limit for cell in cells.cells) <= 2
 
 
-@pytest.mark.parametrize("cell_count", [1, expect_failure(2, "13.1")])
+@pytest.mark.parametrize("cell_count", [1, 2])
 def test_site_that_only_evaluates_gets_a_lease_of_a_task_with_max_leases(monkeypatch, cell_count):
     task = create_task("task", train_seconds=5, round_seconds=10, max_leases=4)
     workload = create_workload([create_boxes(24)], [task], seconds=120, site_count=2)
@@ -48,7 +46,7 @@ def test_site_that_only_evaluates_gets_a_lease_of_a_task_with_max_leases(monkeyp
     )
 
 
-@pytest.mark.parametrize("cell_count", [1, expect_failure(2, "13.2")])
+@pytest.mark.parametrize("cell_count", [1, 2])
 def test_both_sites_train_a_task_with_one_lease(cell_count):
     task = create_task("task", train_seconds=1, round_seconds=3600, max_leases=1, target_updates=2)
     workload = create_workload([create_boxes(6)], [task], seconds=200, site_count=2)
@@ -60,7 +58,7 @@ def test_both_sites_train_a_task_with_one_lease(cell_count):
     assert len({sites[box] for box in boxes[len(boxes) // 3 :]}) == 2
 
 
-@pytest.mark.parametrize("is_divided", [False, expect_failure(True, "13.4")])
+@pytest.mark.parametrize("is_divided", [False, True])
 def test_merged_update_counts_if_its_empty_member_has_samples_elsewhere(is_divided):
     cells = Cells()
     for name in "xy":
@@ -85,7 +83,7 @@ def test_merged_update_counts_if_its_empty_member_has_samples_elsewhere(is_divid
     assert cells.root.get_job("x").sealed_round is not None
 
 
-@pytest.mark.parametrize("has_moved", [False, expect_failure(True, "13.5")])
+@pytest.mark.parametrize("has_moved", [False, True])
 def test_box_whose_update_a_recovery_discarded_may_train_again(has_moved):
     cells = Cells()
     cells.submit(min_updates=2)
@@ -99,3 +97,35 @@ def test_box_whose_update_a_recovery_discarded_may_train_again(has_moved):
     cells.apply(commands.RecoverTask("task"))
 
     assert not any("d" in cell.get_job().contributors for cell in cells.cells)
+
+
+def test_release_of_a_contributor_follows_its_site_through_two_moves():
+    cells = Cells()
+    cells.submit(min_updates=3)
+    cells.first.train("d")
+    [item] = cells.first.get_job().open_round.sums
+    cells.apply(commands.AssignSite(cells.first.site, 2))
+    cells.first.apply(commands.SetUnreadableBlobs([item.blob_id], []))
+    cells.advance(1)
+
+    cells.root.apply(commands.AssignSite(cells.first.site, 0))
+    cells.root.apply(commands.RecoverTask("task"))
+    cells.exchange(cells.second)  # The release is queued behind the order to export the site.
+    cells.exchange()
+
+    assert "d" in cells.root.state.boxes
+    assert not any("d" in cell.get_job().contributors for cell in cells.cells)
+
+
+def test_moved_box_whose_update_a_recovery_keeps_does_not_train_again():
+    cells = Cells()
+    cells.submit(min_updates=3)
+    cells.first.train("de")
+    lost_sum, _ = cells.first.get_job().open_round.sums
+    cells.apply(commands.AssignSite(cells.first.site, 2))
+    cells.first.apply(commands.SetUnreadableBlobs([lost_sum.blob_id], []))
+    cells.advance(1)
+
+    cells.apply(commands.RecoverTask("task"))
+
+    assert cells.second.get_job().contributors == {"e"}
