@@ -22,14 +22,6 @@ and "Proof" that the journal shows two cases that no rule can tell apart, or a b
 | 12.16 | Spools exceed their budget after `cell add` | `cells/test_spool_budget.py::test_spools_fit_the_budget_after_a_cell_is_added` | No |
 | 12.18 | A cancelled task's partial uploads stay until their deadlines | `aggregator/test_cancelled_uploads.py::test_cancellation_drops_a_partial_upload` | No |
 | 13.14 | S3 uploads have no checksum header, and `prune` leaves multipart uploads | `deployment/test_s3_uploads.py::test_upload_has_the_checksum_that_object_lock_requires`, `test_prune_aborts_an_interrupted_multipart_upload` | No |
-| 15.1 | A deleted task's page acts on a new task of its name | `api/test_dashboard_open_bugs.py::test_page_of_a_deleted_task_does_not_pause_a_new_task_of_its_name` | No |
-| 15.2 | A comparison does not mark a task that diverged after its best version | `api/test_dashboard_open_bugs.py::test_comparison_marks_a_task_that_diverged_after_its_best_version` | No |
-| 15.3 | The dashboard compares partial evaluations | `api/test_dashboard_open_bugs.py::test_comparison_shows_the_latest_complete_evaluation` | No |
-| 15.4 | A tenant's share includes tasks that ended long ago | `api/test_listed_health.py::test_tenant_share_omits_a_task_that_ended_before_the_window` | No |
-| 15.5 | Other alerts hide the warning that a page is outdated | `api/test_dashboard_open_bugs.py::test_outdated_page_has_a_visible_warning_without_a_quorum` | No |
-| 15.6 | An action that took effect is reported as failed | `api/test_dashboard_open_bugs.py::test_action_whose_reply_times_out_is_not_reported_as_failed` | No |
-| 15.7 | A task with too few working boxes looks healthy for a round | `api/test_listed_health.py::test_task_with_too_few_working_boxes_is_stalled_before_its_round_ends` | No |
-| 15.8 | The download of a dropped version shows no message | `api/test_dashboard_open_bugs.py::test_download_of_a_dropped_version_shows_a_message` | No |
 | 16.38 | A new leader expires the evaluations that its predecessor deferred | `leadership/test_evaluation_reports.py::test_new_leader_keeps_an_evaluation_that_its_predecessor_deferred` | No |
 | 13.15 | Short rounds drop a pooled site's updates | `deterministic/test_short_pooled_rounds.py::test_every_update_finds_partners` | Yes |
 | 16.14 | A small pooled sum shows its updates of integer tensors | `gateway/test_rounded_sums.py::test_sum_does_not_show_the_members_of_a_model_with_few_steps` | Proof |

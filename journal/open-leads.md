@@ -19,7 +19,6 @@ The testers, all models, had no time for these. None was repeated with a control
 - One `backup prune` of an S3 store took 55 s under load.
 - A cancelled member is still charged for inherited leases. Its sibling's `window_share` was 0.61 to 0.87 over 120 s.
 - A grant's `commit_wall_time` fell while its task was stopped, probably a repeated grant with a new timestamp.
-- While a cell had no leader, the dashboard showed its previous view without an alert for about 20 s. By the code, its proxy waits for the same `unavailable` from each coordinator in turn.
 - On a loaded machine with two cells, repairs logged `cannot repair a copy` with `is not stored`. Probably those blobs had just been deleted; no task stalled, but neither run reached a verdict.
 - Updates of 200 MB from 8 boxes were [14% slower](baseline.md#the-release) than at `9d0441e` in one series of three, and equal in another. No control isolates the cause.
 - Boxes behind a revoked gateway are briefly listed as online.

@@ -4,5 +4,7 @@
 - **Steps.** Kill two of three nodes, in a window of 1280 by 800.
 - **Expected.** Old data is marked.
 - **Symptom.** The mark is scrolled out of view, above "Healthy nodes 3 / 3" and "Under-replicated blobs 0".
-- **Fix.** None has been tried. It is open.
-- **Tests.** `api/test_dashboard_open_bugs.py::test_outdated_page_has_a_visible_warning_without_a_quorum`, as a strict xfail.
+- **Cause.** The warning was the last of a scrolling list, and appeared only after a request had failed.
+- **Fix.** The warning is first and stays in view, and an outdated view is grey. It also appears when a refresh has had no answer for 4 s. Without every cell's leader, the tiles show no counts.
+- **Tests.** `api/test_dashboard_failures.py::test_outdated_page_has_a_visible_warning_without_a_quorum`, `test_page_is_marked_while_its_refresh_has_no_answer`, `test_browser_with_a_certificate_sees_a_real_partition_and_acts`. The first was a strict xfail.
+- **Cost.** None.

@@ -51,7 +51,7 @@ async def test_dashboard_shows_the_means_of_the_latest_versions_base(api_cluster
     await publish_versions(api_cluster, {"loss": 0.375, BASE_SCALARS_MARKER: 1.0})
     profile = api_cluster.create_profile(MEMBER)
     async with open_dashboard(profile, fragment="compare?tasks=xray") as dashboard:
-        await dashboard.expect_text(dashboard.get_row("latest"), "0.375 (base)")
+        await dashboard.expect_text(dashboard.get_row("xray"), "v0, last measured0.375")
         await dashboard.open_link("xray", "Base loss")
         await dashboard.expect_text(dashboard.get_row("v1").first, "0.375")
 

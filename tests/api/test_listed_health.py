@@ -34,7 +34,6 @@ def get_tenant_share(leader, tenant):
     return list_tenants(leader.state, listing, [fleet]).tenants[0].window_share
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="15.4")
 def test_tenant_share_omits_a_task_that_ended_before_the_window():
     replicas = Replicas()
     leader = replicas.leader
@@ -53,7 +52,6 @@ def test_tenant_share_omits_a_task_that_ended_before_the_window():
     assert get_tenant_share(leader, "radiology") == pytest.approx(expected, abs=0.01)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="15.7")
 def test_task_with_too_few_working_boxes_is_stalled_before_its_round_ends():
     replicas = Replicas()
     leader = replicas.leader
@@ -64,3 +62,16 @@ def test_task_with_too_few_working_boxes_is_stalled_before_its_round_ends():
 
     task, share = leader.state.tasks["task"], leader.explain_share("task")
     assert describe_stall(leader.state, task, share) != ""
+
+
+def test_single_failure_does_not_stall_a_task_that_needs_every_box():
+    replicas = Replicas()
+    leader = replicas.leader
+    replicas.submit_task("task", min_updates=BOX_COUNT, round_seconds=600)
+    replicas.run_for(5)
+    release_leases(leader, "task", ("box0",), "failed")
+    replicas.run_for(30)
+
+    task, share = leader.state.tasks["task"], leader.explain_share("task")
+    assert share.unavailable_box_counts == {"failing": 1}
+    assert describe_stall(leader.state, task, share) == ""

@@ -79,7 +79,9 @@ def compare_tasks(
             (
                 None if row.value is None else rank,
                 row.task,
-                row.status,
+                row.status
+                if row.non_finite_version is None
+                else f"{row.status}, not finite at version {row.non_finite_version}",
                 row.version,
                 row.value,
                 row.settings,

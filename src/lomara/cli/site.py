@@ -16,7 +16,7 @@ from lomara.cli.output import (
 )
 from lomara.cli.versions import describe_version_counts
 from lomara.protocol.errors import LomaraError
-from lomara.protocol.site_api import SiteTask
+from lomara.protocol.site_api import BoxStatus, SiteTask
 
 app = typer.Typer(no_args_is_help=True, help="See and control what runs at one site.")
 
@@ -50,6 +50,14 @@ def show_status(
         )
 
 
+def _describe_box_state(box: BoxStatus) -> str:
+    if box.is_revoked:
+        return "revoked"
+    if box.is_online and box.failing_tasks:
+        return f"online, failing {', '.join(box.failing_tasks)}"
+    return "online" if box.is_online else "offline"
+
+
 @app.command("boxes")
 def list_boxes(
     offline: Annotated[bool, typer.Option("--offline", help="Only the offline boxes.")] = False,
@@ -71,7 +79,7 @@ def list_boxes(
         [
             (
                 box.name,
-                "revoked" if box.is_revoked else "online" if box.is_online else "offline",
+                _describe_box_state(box),
                 format_wall_time(box.offline_wall_time),
                 box.slot_count,
                 *(box.memory_mb, box.gpus) * has_resources,

@@ -5,9 +5,9 @@ from collections.abc import Callable, Sequence
 
 import msgspec
 
-from lomara.client.specs import list_settings
 from lomara.client.tensorboard import list_scalars
 from lomara.protocol.api import TaskDetail, VersionInfo
+from lomara.protocol.comparison import list_settings
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.merge_patches import find_earlier_spec
 

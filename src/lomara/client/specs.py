@@ -55,17 +55,6 @@ def compare_specs(detail: TaskDetail, target: TaskSpec, from_version: int | None
     return patch
 
 
-def list_settings(spec: TaskSpec) -> dict[str, object]:
-    """Return every key of the spec, with those of its tables as `table.key`."""
-    settings: dict[str, object] = {}
-    for key, value in msgspec.to_builtins(spec).items():
-        if isinstance(value, dict):
-            settings |= {f"{key}.{name}": item for name, item in value.items()}
-        else:
-            settings[key] = value
-    return settings
-
-
 def check_finite(table: Mapping[str, object], prefix: str = "") -> None:
     """JSON would turn NaN and infinity into null, which stands for a default."""
     for key, value in table.items():

@@ -32,6 +32,8 @@ def measure_share(scheduler: Scheduler, task_name: str) -> ShareStatus:
     usage = slot_count * np.array(get_slot_demand(job))
     shares = usage / np.maximum(scheduler.planner.capacity, 1e-9)
     received, entitled = ledger.get_window_totals(now)
+    if not job.is_pending and now > job.pending_since + WINDOW_SECONDS:
+        received = entitled = 0.0  # Its ledger gets no samples, so its last seconds never expire.
     return ShareStatus(
         running_slot_count=slot_count,
         entitled_slot_count=ledger.entitled_slot_count * fraction,
@@ -72,6 +74,7 @@ def _add_unavailable_boxes(scheduler: Scheduler, job: JobState, status: ShareSta
     census = scheduler.fleet.take_census(scheduler.state.time)
     if failing_count := census.failing_counts[job.job.name]:
         counts[FAILING] = failing_count
+    status.repeatedly_failing_box_count = census.repeatedly_failing_counts[job.job.name]
     status.unavailable_boxes = describe_causes(counts, job.job.spec.dataset)
     by_code = status.unavailable_box_counts
     for cause, count in counts.items():

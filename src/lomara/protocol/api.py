@@ -31,6 +31,8 @@ DIGEST_HEADER = "Lomara-Digest"
 IDEMPOTENCY_HEADER = "Idempotency-Key"
 # A request header: the cluster time before an action's first attempt.
 START_TIME_HEADER = "Lomara-Start-Time"
+# In the query string of a task's route: the request is refused for another task of that name.
+TASK_ID_PARAMETER = "task_id"
 
 HTTP_STATUS_BY_CODE: dict[ErrorCode, int] = {
     "invalid": 400,
@@ -221,6 +223,7 @@ class SiteStatus(Struct):
     update_count: int | None = None  # In all. An update of merged tasks counts once.
     cell: int = 0
     error_count: int = 0  # Of the existing tasks that the caller may see.
+    failing_box_count: int = 0  # Online, and the last lease of a running task failed on them.
 
 
 class SiteList(Struct):
@@ -263,6 +266,7 @@ class ShareStatus(Struct):
     unavailable_box_counts: dict[str, int] = {}
     unavailable_boxes: str = ""
     incomplete_sum: str = ""  # The boxes for which the updates of a site with min_sum_size wait.
+    repeatedly_failing_box_count: int = 0  # The boxes whose last two leases of it failed.
 
 
 class RoundStatus(Struct):

@@ -7,6 +7,7 @@ from urllib.parse import quote
 from lomara.protocol import (
     api,
     cell_api,
+    comparison,
     experiments_api,
     gateway_api,
     quota_api,
@@ -47,6 +48,10 @@ class Route(Generic[ResponseT_co]):
         return self.path.format_map(
             {name: quote(str(value), safe="") for name, value in parameters.items()}
         )
+
+
+def has_task_id_parameter(path: str) -> bool:
+    return path.startswith("/v1/tasks/")
 
 
 # fmt: off
@@ -96,6 +101,10 @@ LIST_TASKS = Route(
 LIST_RESULTS = Route(
     "list_results", "GET", "/v1/results", TASK_READERS, statistics_api.TaskResultList,
     "List the tasks with their specs, and their latest and best versions.")
+COMPARE_TASKS = Route(
+    "compare_tasks", "GET", "/v1/comparison", TASK_READERS, comparison.ComparedTaskList,
+    "Get one metric of up to 16 tasks' best versions, as `lomara task compare` lists it.",
+    comparison.ComparisonQuery)
 GET_TASK = Route(
     "get_task", "GET", "/v1/tasks/{task}", TASK_READERS, api.TaskDetail,
     "Get a task's spec, share, open round and errors.", api.TaskQuery)

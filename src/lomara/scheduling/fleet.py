@@ -145,6 +145,7 @@ class Census(NamedTuple):
     time: float
     kinds: dict[str, list[tuple[BoxKind, int]]]  # By declared dataset.
     failing_counts: Counter[str]  # The online boxes whose last lease of a job failed, by job name.
+    repeatedly_failing_counts: Counter[str]  # Those whose lease before it failed too.
     max_slowdown: float  # Of a measured training speed or uplink, against the declared one.
 
 
@@ -167,17 +168,19 @@ def _create_census(boxes: list[BoxState], jobs: Sequence[JobState], now: float) 
     online_boxes = [box for box in boxes if box.is_online]
     failing_boxes = [box for box in online_boxes if box.failures]
     job_indexes = {job.job.name: index for index, job in enumerate(jobs)} if failing_boxes else {}
-    failing_counts = Counter(
-        name
+    streaks = [
+        (name, streak)
         for box in failing_boxes
-        for name in box.failures
+        for name, (streak, _) in box.failures.items()
         if name in job_indexes and box.group.offered[job_indexes[name]]
-    )
+    ]
+    failing_counts = Counter(name for name, _ in streaks)
+    repeated_counts = Counter(name for name, streak in streaks if streak > 1)
     slowdowns = [max(x.slowdown, x.capacity.uplink_mbps / x.uplink_limit) for x in online_boxes]
     for box in [box for box in online_boxes if box.times and not box.is_speed_measured]:
         for key, item in box.times.items():
             slowdowns.append(item.seconds / max(key.seconds, policy.MIN_MEASURED_SECONDS))
-    return Census(now, kinds, failing_counts, max(slowdowns, default=1.0))
+    return Census(now, kinds, failing_counts, repeated_counts, max(slowdowns, default=1.0))
 
 
 class Fleet:

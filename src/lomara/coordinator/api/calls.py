@@ -38,7 +38,7 @@ class Envelope(msgspec.Struct, frozen=True):
 
     operation: str
     identity: Identity | None
-    parameters: dict[str, str] = {}  # From the path.
+    parameters: dict[str, str] = {}  # From the path, and api.TASK_ID_PARAMETER.
     body: bytes = b"null"  # JSON, already validated.
     request_id: str | None = None  # Equal in every attempt of one request.
     start_time: TimeBounds | None = None  # The cluster time at which an action's request began.
@@ -105,6 +105,9 @@ class Call:
         """Return the named task, by default the path's, if the caller may access it."""
         task = get_task(self.state, name or self.parameters["task"])
         self.check_tenant(task.spec.tenant)
+        if name is None and self.parameters.get(api.TASK_ID_PARAMETER, task.id) != task.id:
+            message = f"task {task.spec.name!r} was deleted, and its name was reused"
+            raise LomaraError("not_found", message)
         return task
 
     def list_tasks(self) -> list[Task]:

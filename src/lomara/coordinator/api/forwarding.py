@@ -69,7 +69,7 @@ _COMMAND_QUERIES = frozenset({"confirm_access", *_ADVISORY_QUERIES})
 # A busy leader may take seconds for their steps, and a second attempt would only start again.
 _LONG_QUERIES = frozenset(
     {"list_tasks", "list_results", "list_recent_versions", "list_site_tasks"}
-    | {"get_arrays", "get_usage"}
+    | {"get_arrays", "get_usage", "compare_tasks"}
 )
 
 logger = logging.getLogger(__name__)

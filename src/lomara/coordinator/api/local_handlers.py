@@ -205,8 +205,8 @@ class LocalHandlers:
             )
 
     async def _summarize_fleet(self, identity: Identity) -> FleetSummary:
-        state = self._driver.controller.state
-        return summarize_fleet(state, await self._fleet.get_totals(state), identity)
+        controller = self._driver.controller
+        return summarize_fleet(controller.state, await self._fleet.get_totals(controller), identity)
 
     async def _summarize_cells(self, identity: Identity) -> list[FleetSummary]:
         cells, body = self._forwarder.list_active_cells(), msgspec.json.encode(identity)

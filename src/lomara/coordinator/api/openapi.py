@@ -7,7 +7,14 @@ from typing import Any
 import msgspec
 
 from lomara.protocol import api
-from lomara.protocol.routes import ANONYMOUS, PUSH_BUNDLE, ROUTES, SUBMIT_TASK, Route
+from lomara.protocol.routes import (
+    ANONYMOUS,
+    PUSH_BUNDLE,
+    ROUTES,
+    SUBMIT_TASK,
+    Route,
+    has_task_id_parameter,
+)
 
 JsonObject = dict[str, Any]
 
@@ -63,6 +70,8 @@ def _describe_route(
             "default": {"description": "An error.", "content": content_by_type[api.ErrorResponse]},
         },
     }
+    if has_task_id_parameter(route.path):
+        parameters += [{"name": api.TASK_ID_PARAMETER, "in": "query", "schema": {"type": "string"}}]
     if route.method != "GET":
         parameters += [
             {"name": api.IDEMPOTENCY_HEADER, "in": "header", "schema": {"type": "string"}},

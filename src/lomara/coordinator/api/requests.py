@@ -11,7 +11,7 @@ from aiohttp import hdrs, web
 from lomara.coordinator.api.calls import Envelope, TimeBounds
 from lomara.protocol import api
 from lomara.protocol.errors import LomaraError
-from lomara.protocol.routes import Route
+from lomara.protocol.routes import Route, has_task_id_parameter
 from lomara.protocol.validation import convert_table
 from lomara.protocol.values import Name, NonNegativeFloat
 from lomara.security.identity import Identity
@@ -31,9 +31,17 @@ def decode_json(content: bytes, body_type: type[_Body], subject: str) -> _Body:
     return convert_table(table, body_type, subject)
 
 
+def _get_own_query(request: web.Request) -> dict[str, str]:
+    """Omit the parameter that every route of a task has."""
+    query = dict(request.query)
+    if has_task_id_parameter(request.path):
+        query.pop(api.TASK_ID_PARAMETER, None)
+    return query
+
+
 def decode_query(request: web.Request, query_type: type[_Body]) -> _Body:
     try:
-        return msgspec.convert(dict(request.query), query_type, strict=False)
+        return msgspec.convert(_get_own_query(request), query_type, strict=False)
     except msgspec.ValidationError as error:
         raise LomaraError("invalid", f"query string: {error}") from error
 
@@ -49,7 +57,7 @@ def get_body_size(request: web.Request, limit: int) -> int:
 
 
 async def _read_input(request: web.Request, route: Route[object]) -> object:
-    if route.method != "GET" and request.query:
+    if route.method != "GET" and _get_own_query(request):
         raise LomaraError("invalid", f"{route.name} takes no query string; use the JSON body")
     if route.request is None:
         return None
@@ -71,6 +79,9 @@ async def create_envelope(
             msgspec.convert(value, _VersionSelector if name == "version" else Name)
         except msgspec.ValidationError as error:
             raise LomaraError("invalid", f"{name} {value[:80]!r}: {error}") from error
+    task_id = request.query.get(api.TASK_ID_PARAMETER)
+    if task_id is not None and has_task_id_parameter(route.path):
+        parameters[api.TASK_ID_PARAMETER] = task_id
     body = msgspec.json.encode(await _read_input(request, route))
     request_id = compute_request_id(request, identity, route.name, parameters, body)
     return Envelope(route.name, identity, parameters, body, request_id, parse_start_time(request))

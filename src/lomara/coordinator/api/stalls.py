@@ -154,7 +154,8 @@ def describe_stall(
         progress = f"the round has {current.box_count} of the {required_count} boxes that it needs"
         return _add_causes(f"after {idle_seconds:.0f} s of training, {progress}", share)
     working_count = share.eligible_box_count - share.unavailable_box_counts.get(FAILING.code, 0)
-    if idle_seconds > spec.round_seconds and working_count < required_count:
+    is_lasting = share.eligible_box_count - share.repeatedly_failing_box_count < required_count
+    if working_count < required_count and (is_lasting or idle_seconds > spec.round_seconds):
         supply = f"{working_count} run it without failures"
         return _add_causes(f"a version needs {required_count} boxes, and {supply}", share)
     return ""

@@ -48,6 +48,7 @@ def merge_shares(cells: list[CellShare]) -> ShareStatus:
         unavailable_box_counts=sum((Counter(x.unavailable_box_counts) for x in shares), Counter()),
         unavailable_boxes=causes,
         incomplete_sum=max(share.incomplete_sum for share in shares),
+        repeatedly_failing_box_count=sum(x.repeatedly_failing_box_count for x in shares),
     )
 
 

@@ -9,8 +9,10 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from lomara.coordinator.api.access import can_access_tenant
+from lomara.coordinator.api.failing_boxes import FailingBoxes
 from lomara.core.boxes.site_rules import get_site_rules
 from lomara.core.state import Box, ClusterState, TaskKey
+from lomara.leadership.controller import Controller
 from lomara.protocol import api
 from lomara.protocol.resources import RESOURCE_NAMES
 from lomara.security.identity import Identity
@@ -29,7 +31,7 @@ class FleetTotals:
             lambda: [0.0] * len(RESOURCE_NAMES)
         )
 
-    def add_box(self, box: Box) -> None:
+    def add_box(self, box: Box, is_failing: bool) -> None:
         site = self.sites.get(box.site)
         if site is None:
             site = self.sites[box.site] = api.SiteStatus(box.site, 0, 0, 0, 0, {})
@@ -38,6 +40,7 @@ class FleetTotals:
             return
         capacity = box.capacity
         site.online_box_count += 1
+        site.failing_box_count += is_failing
         site.online_slot_count += capacity.slot_count
         site.busy_slot_count += capacity.slot_count - box.free_slot_count
         self.capacity[0] += capacity.slot_count
@@ -63,13 +66,14 @@ class FleetCounter:
         self._totals = FleetTotals()
         self._expiry_time = 0.0
 
-    async def get_totals(self, state: ClusterState) -> FleetTotals:
+    async def get_totals(self, controller: Controller) -> FleetTotals:
         async with self._lock:
             if time.monotonic() >= self._expiry_time:
-                totals, boxes = FleetTotals(), list(state.boxes.values())
+                totals, boxes = FleetTotals(), list(controller.state.boxes.values())
+                failing_boxes = FailingBoxes(controller)
                 for start_index in range(0, len(boxes), _BOXES_PER_STEP):
                     for box in boxes[start_index : start_index + _BOXES_PER_STEP]:
-                        totals.add_box(box)
+                        totals.add_box(box, failing_boxes.is_failing(box.name))
                     await asyncio.sleep(0)
                 self._totals, self._expiry_time = totals, time.monotonic() + MAX_AGE_SECONDS
             return self._totals

@@ -32,13 +32,22 @@ _DOWNLOADS = (PULL_MODEL, PULL_BUNDLE)
 # What the dashboard reads. Backups and the audit log are out of a browser's reach.
 _FORWARDED_PATHS = (
     r"dashboard/(?:\w+\.\w+)?"
-    r"|v1/(?:status|shares|tenants|usage|families|versions|gateways|bundles"
-    r"|tasks(?:/\w[\w.-]*(?:/versions|/sites)?)?|sites(?:/\w[\w.-]*(?:/boxes|/tasks)?)?)"
+    r"|v1/(?:status|shares|tenants|usage|families|versions|gateways|bundles|comparison"
+    r"|tasks(?:/\w[\w.-]*(?:/versions(?:/\d+)?|/sites)?)?|sites(?:/\w[\w.-]*(?:/boxes|/tasks)?)?)"
 )
 
 
 def _is_equal(presented: str, expected: str) -> bool:
     return presented.isascii() and secrets.compare_digest(presented, expected)
+
+
+def _create_login_page() -> web.Response:
+    text = (
+        '<!doctype html><html lang="en"><title>Lomara</title><h1>Lomara</h1><p>This link is wrong '
+        "or was used. Run <code>lomara dashboard</code> again, and open the link that it prints."
+    )
+    status = api.HTTP_STATUS_BY_CODE["unauthenticated"]
+    return web.Response(text=text, status=status, content_type="text/html")
 
 
 class _Proxy:
@@ -52,9 +61,7 @@ class _Proxy:
 
     async def log_in(self, request: web.Request) -> web.Response:
         if not self.login_token or not _is_equal(request.query.get("token", ""), self.login_token):
-            return create_error_response(
-                "unauthenticated", "this link is wrong or was used; run `lomara dashboard` again"
-            )
+            return _create_login_page()
         self.login_token = None
         response = web.Response(status=303, headers={"Location": self.prefix + DASHBOARD_PATH})
         response.set_cookie(
@@ -76,6 +83,8 @@ class _Proxy:
         self, request: web.Request, method: str, path: str, *, is_download: bool
     ) -> web.StreamResponse:
         if not _is_equal(request.cookies.get(_COOKIE_NAME, ""), self._cookie):
+            if path == DASHBOARD_PATH.removeprefix("/"):
+                return _create_login_page()
             return create_error_response(
                 "unauthenticated", "open the link that `lomara dashboard` printed"
             )

@@ -7,6 +7,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from lomara.coordinator.api.calls import Action, Call, Change, Query
+from lomara.coordinator.api.failing_boxes import FailingBoxes
 from lomara.coordinator.site_hours import is_outside_hours
 from lomara.core.boxes.site_rules import get_declared_capacity, get_site_rules
 from lomara.core.commands import SetSiteRules
@@ -121,19 +122,9 @@ def list_cell_boxes(call: Call) -> site_api.BoxList:
     names.update(box.name for box in _list_boxes(state, site))
     revoked_names = names if site in state.revoked["site"] else set(state.revoked["box"])
     boxes = [_describe_box(state, name, name in revoked_names) for name in sorted(names)]
-    running_tasks = [task for task in state.tasks.values() if task.status == "running"]
-    failed_evaluations = defaultdict(list)
-    for task in running_tasks:
-        for name, retry in task.evaluation_retries.items():
-            if retry.failure_count:
-                failed_evaluations[name].append(task.spec.name)
-    scheduled_boxes = call.controller.scheduler.fleet.boxes
+    failing_boxes = FailingBoxes(call.controller)
     for box in boxes:
-        failed_jobs = scheduled_boxes[box.name].failures if box.name in scheduled_boxes else {}
-        failed_tasks = (
-            [x.spec.name for x in running_tasks if x.job in failed_jobs] if failed_jobs else []
-        )
-        box.failing_tasks = sorted({*failed_tasks, *failed_evaluations[box.name]})
+        box.failing_tasks = failing_boxes.list_tasks(box.name)
     return site_api.BoxList(boxes)
 
 

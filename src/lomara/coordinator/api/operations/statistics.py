@@ -1,13 +1,20 @@
 """Operations on datasets, on the arrays of evaluations, and on the tasks' results."""
 
 from collections import Counter
+from collections.abc import Iterator
+from functools import partial
 from itertools import islice
 from operator import attrgetter
 
 import msgspec
+from msgspec.structs import replace
 
-from lomara.coordinator.api.calls import Call, Query
-from lomara.coordinator.api.operations.versions import describe_version, select_version
+from lomara.coordinator.api.calls import Call, Query, skip_deleted_tasks
+from lomara.coordinator.api.operations.versions import (
+    describe_version,
+    iterate_newest_records,
+    select_version,
+)
 from lomara.core.boxes.site_rules import get_declared_capacity
 from lomara.core.evaluations.arrays import add_sums, decode_values
 from lomara.core.evaluations.comparison import is_empty_result
@@ -16,6 +23,7 @@ from lomara.core.evaluations.pending import list_undecided_numbers
 from lomara.core.evaluations.state import ArraySum
 from lomara.core.state import ClusterState, Task, Version
 from lomara.core.tasks.retention import find_best_version, get_retained_version
+from lomara.protocol import comparison
 from lomara.protocol import statistics_api as api
 from lomara.protocol.box import ARRAYS_FEATURE, Capacity
 from lomara.protocol.spec_encoding import convert_to_table
@@ -133,4 +141,28 @@ def list_results(call: Call) -> api.TaskResultList:
     return api.TaskResultList(call.builder.create_list(results))
 
 
-QUERIES: tuple[Query, ...] = (list_datasets, get_arrays, list_results)
+def compare_tasks(call: Call) -> comparison.ComparedTaskList:
+    query = call.decode_body(comparison.ComparisonQuery)
+    tasks = [call.get_task(name) for name in query.tasks.split(",") if name in call.state.tasks]
+    source, _, name = query.metric.partition("/")
+    response = comparison.ComparedTaskList([], [])
+
+    def add_rows() -> Iterator[None]:
+        results = []
+        for task in skip_deleted_tasks(call.state, tasks):
+            result = replace(_describe_result(call.state, task), spec=task.spec)
+            row, _, warnings = comparison.create_row(
+                result, source, name, "best", partial(iterate_newest_records, call, task)
+            )
+            results.append(result)
+            response.tasks.append(row)
+            response.warnings += warnings
+            yield
+        comparison.remove_common_settings(response.tasks)
+        response.warnings += comparison.list_comparison_warnings(results, response.tasks, "best")
+
+    call.builder.add_steps(add_rows())
+    return response
+
+
+QUERIES: tuple[Query, ...] = (list_datasets, get_arrays, list_results, compare_tasks)

@@ -17,6 +17,7 @@ from lomara.protocol.errors import LomaraError
 
 # Bounds the work and the size of one listing of all tasks' versions.
 MAX_LISTED_VERSION_COUNT = 20_000
+_RECENT_RECORD_COUNT = 20
 
 
 def describe_version(task: Task, version: Version) -> api.VersionInfo:
@@ -103,6 +104,15 @@ def _list_records(
         archived = call.archived_records[archive.blob_id]
         records += (x for x in archived if x.number >= min_number and x.publish_time >= min_time)
     return sorted(records, key=attrgetter("number"))
+
+
+def iterate_newest_records(call: Call, task: Task) -> Iterator[api.VersionInfo]:
+    """Yield the last page of records in reverse. Most callers need only the first few."""
+    end_number = task.versions[-1].number + 1
+    recent = _list_records(call, task, end_number - _RECENT_RECORD_COUNT)
+    yield from reversed(recent)
+    earlier = _list_records(call, task, end_number - api.MAX_PAGE_SIZE)
+    yield from reversed(earlier[: len(earlier) - len(recent)])
 
 
 def _find_archived_record(call: Call, task: Task, selector: str) -> api.VersionInfo | None:

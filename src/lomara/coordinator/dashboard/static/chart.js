@@ -4,6 +4,9 @@ import { createElement, createNote, setKey } from "./elements.js";
 import { formatMetric } from "./format.js";
 import { patchNode } from "./patch.js";
 
+// With clipsOutliers, the axis omits values that are this many times larger than the median line's.
+const OUTLIER_RATIO = 10;
+
 let cursor = null; // The key of one chart, and the selected position.
 
 function createSvgElement(tag, attributes, ...children) {
@@ -23,11 +26,17 @@ function roundUp(value) {
   return Math.ceil((1.05 * Math.max(1, value)) / step) * step;
 }
 
+function getOutlierLimit(lines) {
+  const magnitudes = lines.map((line) => Math.max(...line.values.map(Math.abs))).sort((first, second) => first - second);
+  return OUTLIER_RATIO * magnitudes[Math.floor((magnitudes.length - 1) / 2)] || Infinity;
+}
+
 function createPlot({ positions, lines }, minimum, maximum, selectedIndex) {
   const [first, last] = [positions[0], positions.at(-1)];
+  const getHeight = (value) => (value > maximum ? 100 : value < minimum ? 0 : scale(value, minimum, maximum));
   const scale = (value, low, high) => (high > low ? (100 * (value - low)) / (high - low) : 50);
   const getX = (index) => scale(positions[index], first, last).toFixed(2);
-  const getPoint = (value, index) => `${getX(index)} ${(100 - scale(value, minimum, maximum)).toFixed(2)}`;
+  const getPoint = (value, index) => `${getX(index)} ${(100 - getHeight(value)).toFixed(2)}`;
   const createPath = (className, points) =>
     createSvgElement("path", { class: className, d: `M${points[0]}L${points.join("L")}` });
   const paths = lines.flatMap(({ className, values }) => {
@@ -81,7 +90,9 @@ export function createChart(options) {
     chart.append(createElement("div", "placeholder", createNote(text)));
     return chart;
   }
-  const values = lines.flatMap((line) => line.values).filter((value) => value !== null);
+  const allValues = lines.flatMap((line) => line.values).filter((value) => value !== null);
+  const limit = options.clipsOutliers ? getOutlierLimit(lines) : Infinity;
+  const values = allValues.filter((value) => Math.abs(value) <= limit);
   const largest = values.reduce((first, second) => Math.max(first, second));
   const maximum = options.includesZero ? roundUp(largest) : largest;
   const minimum = options.includesZero ? 0 : values.reduce((first, second) => Math.min(first, second));
@@ -91,11 +102,10 @@ export function createChart(options) {
       name,
       [...new Set(labels)].map((text) => createElement("span", "", text)),
     );
+  const upperLabel = (allValues.some((value) => value > maximum) ? "≥" : "") + formatValue(maximum, minimum < maximum ? minimum : null);
+  const lowerLabel = (allValues.some((value) => value < minimum) ? "≤" : "") + formatValue(minimum, maximum);
   chart.append(
-    createAxis(
-      "y-axis",
-      minimum < maximum ? [formatValue(maximum, minimum), formatValue(minimum, maximum)] : [formatValue(maximum)],
-    ),
+    createAxis("y-axis", minimum < maximum ? [upperLabel, lowerLabel] : [upperLabel]),
     createElement("div", "plot", createPlot({ positions, lines }, minimum, maximum, selectedIndex)),
     createAxis("x-axis", [formatPosition(0), formatPosition(positions.length - 1)]),
   );

@@ -49,9 +49,12 @@ export function renderSummary(status) {
   const { nodes, leader, server_limit: limit, under_replicated_blob_count: underReplicatedCount } = status;
   const healthyCount = nodes.filter((node) => !getProblem(node)).length;
   const load = Math.max(0, ...status.workers.map((worker) => worker.load));
+  const isMeasured = leader !== null && status.cells.every((cell) => cell.leader);
+  const createMeasuredTile = (label, ...content) =>
+    isMeasured ? createTile(label, ...content) : createTile(label, MISSING, "unknown without a leader");
   return createTiles(
-    createTile("Boxes online", formatCount(status.online_box_count), `of ${formatCount(status.box_count)}`),
-    createTile("Leases", formatCount(status.lease_count), `of ${formatPlural(status.task_count, "task")}`),
+    createMeasuredTile("Boxes online", formatCount(status.online_box_count), `of ${formatCount(status.box_count)}`),
+    createMeasuredTile("Leases", formatCount(status.lease_count), `of ${formatPlural(status.task_count, "task")}`),
     createTile(
       "Healthy nodes",
       formatRatio(healthyCount, nodes.length),
@@ -65,8 +68,8 @@ export function renderSummary(status) {
           "tasks share it by weight",
           "warning",
         )
-      : createTile("Server load", formatPercent(load), "of the busiest worker"),
-    createTile(
+      : createMeasuredTile("Server load", formatPercent(load), "of the busiest worker"),
+    createMeasuredTile(
       "Under-replicated blobs",
       formatCount(underReplicatedCount),
       `of ${formatCount(status.blob_count)}`,

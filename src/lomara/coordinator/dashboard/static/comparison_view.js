@@ -2,9 +2,9 @@
 
 import { createChart } from "./chart.js";
 import { createCheckbox, readList } from "./controls.js";
-import { createAlert, createElement, createEmptyState, createLink, createSection, createTable, setKey } from "./elements.js";
+import { createAlert, createBadge, createElement, createEmptyState, createLink, createSection, createTable, setKey } from "./elements.js";
 import { formatMetric, MISSING } from "./format.js";
-import { createTaskBadge, getMetric, listMetricNames, readBase, readEvaluation, readTraining } from "./task_charts.js";
+import { createTaskBadge, getMetric, listMetricNames, readEvaluation, readTraining } from "./task_charts.js";
 
 export const MAX_COMPARED_COUNT = 16; // Eight colours, each solid and dashed.
 const COLOR_COUNT = 8;
@@ -16,7 +16,7 @@ async function fetchRun(fetchJson, name) {
   return { task, versions: new Map(versions.map((version) => [version.number, version])) };
 }
 
-// Returns {key, title, read, readBaseMean}, whose functions take a version. Those from held-out data are first.
+// Returns {key, title, read}, whose function takes a version. Those from held-out data are first.
 function listMetrics(runs) {
   const versions = runs.flatMap((run) => [...run.versions.values()]);
   return [
@@ -27,7 +27,6 @@ function listMetrics(runs) {
       key: `${source}/${name}`,
       title: `${label} ${name}`,
       read: (version) => getMetric(version ? readAll(version) : {}, name),
-      readBaseMean: (version) => getMetric(version && source === "training" ? readBase(version) : {}, name).value,
     })),
   );
 }
@@ -45,40 +44,41 @@ function createOverlay(runs, { key, title, read }) {
     };
   });
   const formatPosition = (index) => `v${positions[index]}`;
-  const chart = createChart({ key: `compare/${key}`, title, positions, lines, formatPosition, className: "large" });
+  const chart = createChart({ key: `compare/${key}`, title, positions, lines, formatPosition, className: "large", clipsOutliers: true });
   return setKey(key, createElement("div", "card", chart));
 }
 
-// Returns each key of the spec as text, and those of its tables as `table.key`.
-function listSettings(spec) {
-  const isTable = (value) => value?.constructor === Object;
-  const entries = Object.entries(spec).flatMap(([key, value]) =>
-    isTable(value) ? Object.entries(value).map(([name, item]) => [`${key}.${name}`, item]) : [[key, value]],
-  );
-  return new Map(entries.filter(([, value]) => value !== null).map(([key, value]) => [key, JSON.stringify(value)]));
-}
-
-function createRunTable(runs, metrics) {
-  const settings = new Map(runs.map((run) => [run, listSettings(run.task.spec)]));
-  const tables = [...settings.values()];
-  const keys = [...new Set(tables.flatMap((table) => [...table.keys()]))].filter(
-    (key) => key !== "name" && new Set(tables.map((table) => table.get(key))).size > 1,
-  );
-  const getNumber = ({ task }) => task.best_version ?? task.latest.number;
+// Each of `comparisons` is the server's answer for the metric of that index. The first has the listed version.
+function createRunTable(runs, metrics, comparisons) {
+  const rows = comparisons[0].tasks;
+  const getRun = (row) => runs.find(({ task }) => task.name === row.task);
+  const listCells = (row) => comparisons.map(({ tasks }) => tasks.find(({ task }) => task === row.task) ?? row);
+  const createState = (row) => {
+    const number = listCells(row).map((cell) => cell.non_finite_version).find((item) => item !== null);
+    return [createTaskBadge(getRun(row).task), number !== undefined && createBadge(`not finite at v${number}`, "bad")];
+  };
+  const describeVersion = (row) => {
+    const { best_version: bestNumber, latest } = getRun(row).task;
+    return `v${row.version}, ${row.version === bestNumber ? "best" : row.version >= latest.number ? "latest" : "last measured"}`;
+  };
   const columns = [
-    ["Task", ({ task }) => createLink(`tasks/${task.name}`, task.name)],
-    ["State", ({ task }) => createTaskBadge(task)],
-    ["Version", (run) => `v${getNumber(run)}, ${run.task.best_version === null ? "latest" : "best"}`],
-    ...metrics.map(({ title, read, readBaseMean }) => {
-      const describe = (version) => {
-        const [{ value, problem }, baseMean] = [read(version), readBaseMean(version)];
-        return problem || (value === null && baseMean !== null ? `${formatMetric(baseMean)} (base)` : formatMetric(value));
+    ["Task", (row) => createLink(`tasks/${row.task}`, row.task)],
+    ["State", createState],
+    ["Version", describeVersion],
+    ...metrics.map(({ title, read }, index) => {
+      const describe = (row) => {
+        const { version, value } = listCells(row)[index];
+        const text = read(getRun(row).versions.get(version)).problem || formatMetric(value);
+        return version === row.version ? text : `${text} (v${version})`;
       };
-      return [title, (run) => describe(run.versions.get(getNumber(run))), "number"];
+      return [title, describe, "number"];
     }),
-    ...keys.map((key) => [key, (run) => settings.get(run).get(key) ?? MISSING]),
+    ...Object.keys(rows[0]?.settings ?? {}).map((key) => [
+      key,
+      (row) => (row.settings[key] === null ? MISSING : JSON.stringify(row.settings[key])),
+    ]),
   ];
-  return createTable(columns, runs, ({ task }) => task.name);
+  return createTable(columns, rows, (row) => row.task);
 }
 
 export async function renderComparison({ fetchJson, query }) {
@@ -91,6 +91,9 @@ export async function renderComparison({ fetchJson, query }) {
   const defaultKeys = metrics.slice(0, DEFAULT_METRIC_COUNT).map(({ key }) => key);
   const keys = query.has("metrics") ? readList(query, "metrics") : defaultKeys;
   const shown = metrics.filter(({ key }) => keys.includes(key));
+  const fetchComparison = (metric) => fetchJson(`comparison?${new URLSearchParams({ tasks: names, metric })}`);
+  const comparisons = await Promise.all((shown.length ? shown.map(({ key }) => key) : ["training/loss"]).map(fetchComparison));
+  const warnings = new Set(comparisons.flatMap((comparison) => comparison.warnings));
   const omitted = requested.filter((name) => !names.includes(name));
   return [
     omitted.length > 0 &&
@@ -100,7 +103,8 @@ export async function renderComparison({ fetchJson, query }) {
       metrics.length ? "Each task's last 1,000 versions, by number." : "These tasks have no metrics.",
       createElement("div", "controls", metrics.map(({ key, title }) => createCheckbox(title, "metrics", key, keys))),
       setKey("charts", createElement("div", "cards wide", shown.map((metric) => createOverlay(runs, metric)))),
-      createRunTable(runs, shown),
+      createRunTable(runs, shown, comparisons),
+      warnings.size > 0 && createAlert("warning", [...warnings].map((text) => createElement("p", "", `Warning: ${text}.`))),
     ),
   ];
 }

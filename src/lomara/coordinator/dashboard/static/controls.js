@@ -44,8 +44,11 @@ export function createActionButton(label, method, path, question = "") {
   return button;
 }
 
-export function createDownloadLink(label, path, fileName) {
-  return Object.assign(createElement("a", "", label), { href: `../v1/${path}`, download: fileName });
+// The page cannot see why a download fails, so a model's version is first read from versionPath.
+export function createDownloadLink(label, path, fileName, versionPath = "") {
+  const link = Object.assign(createElement("a", "", label), { href: `../v1/${path}`, download: fileName });
+  if (versionPath) link.dataset.versionPath = versionPath;
+  return link;
 }
 
 function storeInput({ type, value, checked, dataset }) {
@@ -60,8 +63,9 @@ function storeInput({ type, value, checked, dataset }) {
   history.replaceState(history.state, "", `#${path}?${query}`);
 }
 
-// `render` shows the page for the URL. requestAction takes a method and a path.
-export function handleControls(render, requestAction) {
+// `render` shows the page for the URL. requestAction takes a label, a method and a path.
+// checkVersion takes a version's path, and resolves to whether its model can be downloaded.
+export function handleControls(render, requestAction, checkVersion) {
   addEventListener("input", ({ target }) => {
     if (!target.dataset.parameter) return;
     storeInput(target);
@@ -72,6 +76,13 @@ export function handleControls(render, requestAction) {
     const button = event.target.closest("button[data-method]");
     if (!button || event.detail > 1) return; // A double click would undo the action.
     const { method, path, question } = button.dataset;
-    if (!question || confirm(question)) await requestAction(method, path);
+    if (!question || confirm(question)) await requestAction(button.textContent, method, path);
+  });
+  addEventListener("click", async (event) => {
+    const link = event.target.closest("a[data-version-path]");
+    if (!link) return;
+    event.preventDefault();
+    const { href, download } = link; // A refresh can change them.
+    if (await checkVersion(link.dataset.versionPath)) Object.assign(createElement("a", ""), { href, download }).click();
   });
 }

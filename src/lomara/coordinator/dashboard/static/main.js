@@ -3,7 +3,7 @@
 import { renderAlerts, renderNodes } from "./cluster_views.js";
 import { renderComparison } from "./comparison_view.js";
 import { handleControls } from "./controls.js";
-import { createAlert, createElement, createEmptyState, createLink, flattenChildren } from "./elements.js";
+import { createAlert, createElement, createEmptyState, createLink, flattenChildren, setKey } from "./elements.js";
 import { renderFamilies } from "./family_views.js";
 import { formatTime } from "./format.js";
 import { patchChildren } from "./patch.js";
@@ -14,8 +14,11 @@ import { renderTenants, renderUsage } from "./tenant_views.js";
 
 const REFRESH_INTERVAL_MS = 3000;
 const REQUEST_TIMEOUT_MS = 15000;
+const SLOW_REFRESH_MS = 4000;
 // After any other failure, the page keeps what it shows.
 const FINAL_ERROR_CODES = ["invalid", "unauthenticated", "forbidden", "not_found"];
+// After any other failure, an action may have taken effect.
+const REFUSAL_CODES = [...FINAL_ERROR_CODES, "conflict", "too_large"];
 
 // The first view of a role is its default.
 const USAGE_VIEW = { name: "usage", title: "Usage", render: renderUsage };
@@ -37,10 +40,11 @@ const viewElement = document.getElementById("view");
 let cluster = null; // The latest status and gateways.
 let clusterTime = null;
 let clusterFailure = null; // Of the last attempt to refresh `cluster`.
-let actionFailure = null; // Of the last action on this page.
+let actionAlert = null; // The class and the text of the last action or download on this page.
+let outdatedReason = null; // Why the shown view is not current.
 let updateTime = null;
 let latestRefreshId = 0;
-let refreshTimer;
+let refreshTimer, slowRefreshTimer;
 
 // A number would round an integer of a task's config, such as a seed, beyond 2**53.
 function keepLargeInteger(_, value, context) {
@@ -56,14 +60,36 @@ async function fetchJson(path, options = {}) {
   return body;
 }
 
-async function requestAction(method, path) {
+function showActionAlert(alert) {
+  actionAlert = alert;
+  renderAlertRegion();
+}
+
+async function requestAction(label, method, path) {
+  showActionAlert(["neutral", `${label}: waiting for the cluster.`]);
   try {
     await fetchJson(path, { method, headers: { "X-Lomara-Dashboard": "1" } });
-    actionFailure = null;
-  } catch (error) {
-    actionFailure = error;
+    showActionAlert(null);
+  } catch ({ code, message }) {
+    showActionAlert(
+      REFUSAL_CODES.includes(code)
+        ? ["bad", `The action failed: ${message}.`]
+        : ["warning", `${label}: the outcome is unknown, and it may still take effect: ${message}.`],
+    );
   }
   await refreshPage(true);
+}
+
+async function checkVersion(path) {
+  try {
+    const { number, retained } = await fetchJson(path);
+    if (!retained) throw new Error(`version ${number} is no longer retained`);
+    showActionAlert(null);
+  } catch ({ message }) {
+    showActionAlert(["bad", `The download failed: ${message}.`]);
+    return false;
+  }
+  return true;
 }
 
 async function fetchCluster() {
@@ -96,6 +122,24 @@ function renderHeader(views, currentView, { name, role, scope }) {
   patchRegion("#session", name !== role && createElement("b", "", name), createElement("span", "", description));
 }
 
+// The region scrolls, so what concerns this page is first.
+function renderAlertRegion() {
+  const outdatedText = outdatedReason && `This page is from ${formatTime(updateTime)}, and cannot be refreshed: ${outdatedReason}.`;
+  patchRegion(
+    "#alerts",
+    outdatedText && setKey("outdated", createAlert("warning pinned", outdatedText)),
+    actionAlert && setKey("action", createAlert(...actionAlert)),
+    cluster && renderAlerts(cluster.status, cluster.gateways),
+  );
+  viewElement.classList.toggle("outdated", outdatedReason !== null);
+}
+
+function reportSlowRefresh() {
+  if (updateTime === null) return;
+  outdatedReason ??= "the cluster has not answered yet";
+  renderAlertRegion();
+}
+
 function showContent(path, content) {
   const isNewPage = viewElement.dataset.path !== path;
   if (isNewPage) viewElement.replaceChildren();
@@ -108,6 +152,7 @@ function showContent(path, content) {
 async function refreshPage(isNavigation = false) {
   const refreshId = ++latestRefreshId;
   clearTimeout(refreshTimer);
+  slowRefreshTimer ??= setTimeout(reportSlowRefresh, SLOW_REFRESH_MS);
   const [path, query = ""] = location.hash.slice(1).split("?");
   const [viewName, item] = path.split("/");
   let content, failure;
@@ -125,6 +170,8 @@ async function refreshPage(isNavigation = false) {
     failure = error;
   }
   if (refreshId !== latestRefreshId) return;
+  clearTimeout(slowRefreshTimer);
+  slowRefreshTimer = undefined;
   const isStale =
     failure !== undefined &&
     !FINAL_ERROR_CODES.includes(failure.code) &&
@@ -133,17 +180,8 @@ async function refreshPage(isNavigation = false) {
     updateTime !== null;
   // A navigation renders the last `cluster`, so the page is only as recent as that.
   if (!isStale) updateTime = failure ? null : clusterTime;
-  const refreshFailure = isStale ? failure : !failure && clusterFailure;
-  patchRegion(
-    "#alerts",
-    actionFailure && createAlert("bad", `The action failed: ${actionFailure.message}.`),
-    cluster && renderAlerts(cluster.status, cluster.gateways),
-    refreshFailure &&
-      createAlert(
-        "warning",
-        `This page is from ${formatTime(updateTime)}, and cannot be refreshed: ${refreshFailure.message}.`,
-      ),
-  );
+  outdatedReason = (isStale ? failure : failure ? null : clusterFailure)?.message ?? null;
+  renderAlertRegion();
   if (!isStale) {
     showContent(path, content ?? [createEmptyState(`This page cannot be shown: ${failure.message}.`)]);
     viewElement.dataset.query = query;
@@ -156,9 +194,9 @@ history.scrollRestoration = "manual";
 addEventListener("click", (event) => event.target.closest("a") && history.replaceState({ scrollY }, ""));
 addEventListener("change", ({ target }) => target.dataset.parameter || (location.hash = target.value));
 addEventListener("hashchange", () => {
-  actionFailure = null;
+  actionAlert = null;
   refreshPage(true);
 });
-handleControls(() => refreshPage(true), requestAction);
+handleControls(() => refreshPage(true), requestAction, checkVersion);
 document.addEventListener("visibilitychange", () => refreshPage());
 refreshPage();

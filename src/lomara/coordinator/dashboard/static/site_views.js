@@ -36,9 +36,12 @@ const countUpdates = (site) => site.update_count;
 const formatList = (items) => items.join(", ") || MISSING;
 
 // `rules` has is_paused and is_outside_hours.
-function createSiteBadge(rules, onlineCount) {
+function createSiteBadge(rules, onlineCount, failingCount) {
   if (rules.is_paused) return createBadge("paused", "warning");
   if (rules.is_outside_hours) return createBadge("outside its hours");
+  if (failingCount) {
+    return failingCount < onlineCount ? createBadge(`${formatCount(failingCount)} failing`, "warning") : createBadge("failing", "bad");
+  }
   return onlineCount ? createBadge("active", "good") : createBadge("offline", "bad");
 }
 
@@ -48,7 +51,7 @@ export async function renderSites({ status, fetchJson }) {
   const getBusyFraction = (site) => site.busy_slot_count / (site.online_slot_count || 1);
   const columns = [
     ["Site", (site) => (status.caller.role === "member" ? site.name : createLink(`sites/${site.name}`, site.name))],
-    ["State", (site) => createSiteBadge(site, site.online_box_count)],
+    ["State", (site) => createSiteBadge(site, site.online_box_count, site.failing_box_count)],
     [
       "Boxes online",
       (site) => createBar(site.online_box_count / site.box_count, formatRatio(site.online_box_count, site.box_count)),
@@ -198,7 +201,7 @@ export async function renderSite({ status, gateways, fetchJson }, name) {
   const ownGateways = gateways.filter((gateway) => gateway.site === name);
   const approvalAlert = createAlert("warning", `Waiting for the site to approve its code: ${waitingNames.join(", ")}.`);
   return [
-    createTitle(name, createSiteBadge(rules, onlineCount), role !== "monitor" && createPauseButton(name, path, rules)),
+    createTitle(name, createSiteBadge(rules, onlineCount, failingCount), role !== "monitor" && createPauseButton(name, path, rules)),
     createTiles(
       createTile(
         "Boxes online",

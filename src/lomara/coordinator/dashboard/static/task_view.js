@@ -60,16 +60,20 @@ async function fetchVersions(fetchJson, path) {
 
 const canManageTasks = (status) => ["operator", "member"].includes(status.caller.role);
 
+// The server then refuses a request if the task's name has been reused.
+const formatIdQuery = (task) => `?task_id=${encodeURIComponent(task.id)}`;
+
 function createPauseButton(task, path) {
-  if (task.status === "paused") return createActionButton("Resume", "POST", `${path}/resume`);
+  if (task.status === "paused") return createActionButton("Resume", "POST", `${path}/resume${formatIdQuery(task)}`);
   const question = task.group.length > 1 ? `Pausing ${task.name} splits it from its merged tasks for good. Pause it?` : "";
-  return task.status === "running" && createActionButton("Pause", "POST", `${path}/pause`, question);
+  return task.status === "running" && createActionButton("Pause", "POST", `${path}/pause${formatIdQuery(task)}`, question);
 }
 
-function createModelCell(status, { task, number, retained }) {
+function createModelCell(status, task, { number, retained }) {
   if (!retained) return createElement("span", "muted", "deleted");
   if (!canManageTasks(status)) return "retained";
-  return createDownloadLink("download", `tasks/${task}/versions/${number}/model`, `${task}-v${number}.safetensors`);
+  const [path, query] = [`tasks/${task.name}/versions/${number}`, formatIdQuery(task)];
+  return createDownloadLink("download", `${path}/model${query}`, `${task.name}-v${number}.safetensors`, path + query);
 }
 
 function describeOutlook(outlook) {
@@ -187,7 +191,7 @@ function createVersionTable(status, task, versions) {
     ["Updates", (version) => formatCount(version.update_count), "number"],
     task.spec.evaluation_box_count > 0 && ["Evaluations", (version) => formatCount(version.evaluation_count), "number"],
     ["Publish lag", formatLag, "number"],
-    ["Model", (version) => createModelCell(status, version)],
+    ["Model", (version) => createModelCell(status, task, version)],
     ["Digest", (version) => createCode(version.digest)],
   ];
   return createTable(columns, versions.toReversed(), (version) => version.number);
@@ -245,8 +249,8 @@ function createChangeTable(status, task) {
 
 export async function renderTask({ status, fetchJson }, name) {
   const path = `tasks/${encodeURIComponent(name)}`;
-  const [task, history, versions, { sites }] = await Promise.all([
-    fetchJson(path),
+  const task = await fetchJson(path); // First, so that no earlier task's version gets its ID.
+  const [history, versions, { sites }] = await Promise.all([
     fetchJson("shares"),
     fetchVersions(fetchJson, path),
     fetchJson(`${path}/sites`),
