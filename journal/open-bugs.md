@@ -15,7 +15,6 @@ and "Proof" that the journal shows two cases that no rule can tell apart, or a b
 | K45 | Cells divide a few contended boxes, and small tasks miss the share | `scheduling/test_small_cells.py::test_tasks_that_compete_for_forty_boxes_keep_their_shares` | Yes |
 | 4.4 | One aggregation exceeds the memory budget | `aggregator/test_rounds.py::test_one_aggregation_fits_the_memory_budget` | Yes |
 | 4.11 | A late box has no partners | `core/test_min_sum_size.py::test_last_box_has_partners_after_a_slow_box_of_another_site_vanishes` | Proof |
-| 13.16 | The scheduler suspends a lease on a box without suspension | `scheduling/test_known_defects.py::test_no_lease_is_suspended_on_a_box_without_suspension` | No |
 | 9.11 | Two survivors on 2 Gbit/s miss the share at full size, and etcd has short elections | None; `benchmarks/narrow_links.py` shows a scaled case | Yes |
 | 9.12 | With 300,000 boxes, one etcd election is unexplained, and five coordinators miss the share by 0.001 | None; it needs [separate machines](full-size-after.md) | Yes |
 | 12.14 | `trainer-log` prints a concurrent lease of another tenant | `agent/test_concurrent_lease_logs.py::test_log_of_a_failed_lease_omits_a_concurrent_lease` | No |

@@ -1,8 +1,7 @@
-"""Defects of the scheduler that are still open, each with its control."""
+"""Past defects of the scheduler, each with its control."""
 
 import pytest
 from msgspec.structs import replace
-from support.known_bugs import expect_failure
 from support.scheduling import create_task, create_workload
 
 from lomara.simulation.virtual.simulator import Simulator
@@ -33,7 +32,7 @@ def test_cancelled_member_leaves_its_family_its_share(stop_seconds):
     assert create_report(events, include_bound=False).worst_share >= 0.9
 
 
-@pytest.mark.parametrize("uplink_mbps", [300, expect_failure(800, "13.16")])
+@pytest.mark.parametrize("uplink_mbps", [300, 800])
 def test_no_lease_is_suspended_on_a_box_without_suspension(uplink_mbps, caplog):
     keys = {"update_mb": 1, "max_staleness": 5}
     tasks = [

@@ -289,6 +289,9 @@ def _pack_held_leases(
     if len(packing.works) < len(running):  # The estimates have changed, and one may be late.
         for work in running:
             work.least_uplink = work.held.uplink_mbps if work.held else 0.0
+        # The state machine accepted these slices, so the part kept for queued leases yields.
+        uplink_mbps = sum(work.least_uplink for work in running) + max(box.box.free_uplink_mbps, 0)
+        empty.uplink_mbps = max(empty.uplink_mbps, uplink_mbps * _SLACK)
         packing = empty.fill(running)
     if suspended:
         for work in sorted(suspended, key=attrgetter("deadline")):
