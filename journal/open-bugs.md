@@ -18,10 +18,6 @@ and "Proof" that the journal shows two cases that no rule can tell apart, or a b
 | 9.11 | Two survivors on 2 Gbit/s miss the share at full size, and etcd has short elections | None; `benchmarks/narrow_links.py` shows a scaled case | Yes |
 | 9.12 | With 300,000 boxes, one etcd election is unexplained, and five coordinators miss the share by 0.001 | None; it needs [separate machines](full-size-after.md) | Yes |
 | 12.14 | `trainer-log` prints a concurrent lease of another tenant | `agent/test_concurrent_lease_logs.py::test_log_of_a_failed_lease_omits_a_concurrent_lease` | No |
-| 12.16 | Spools exceed their budget after `cell add` | `cells/test_spool_budget.py::test_spools_fit_the_budget_after_a_cell_is_added` | No |
-| 12.18 | A cancelled task's partial uploads stay until their deadlines | `aggregator/test_cancelled_uploads.py::test_cancellation_drops_a_partial_upload` | No |
-| 13.14 | S3 uploads have no checksum header, and `prune` leaves multipart uploads | `deployment/test_s3_uploads.py::test_upload_has_the_checksum_that_object_lock_requires`, `test_prune_aborts_an_interrupted_multipart_upload` | No |
-| 16.38 | A new leader expires the evaluations that its predecessor deferred | `leadership/test_evaluation_reports.py::test_new_leader_keeps_an_evaluation_that_its_predecessor_deferred` | No |
 | 13.15 | Short rounds drop a pooled site's updates | `deterministic/test_short_pooled_rounds.py::test_every_update_finds_partners` | Yes |
 | 16.14 | A small pooled sum shows its updates of integer tensors | `gateway/test_rounded_sums.py::test_sum_does_not_show_the_members_of_a_model_with_few_steps` | Proof |
 | 16.24 | Small slices get no finer step if 256 of them do not change | `aggregation/test_slice_scales.py::test_small_columns_keep_their_signal_among_inactive_ones` | Yes |

@@ -10,7 +10,7 @@ from lomara.protocol import box as control
 from lomara.protocol.tasks import TaskSpec
 from lomara.transport import messages
 
-CLEANUP_SECONDS = 2  # Longer than the interval of a worker's maintenance.
+MAX_POLL_COUNT = 30  # One a second, which is the interval of a worker's maintenance.
 
 
 async def send_part(box, update):
@@ -25,7 +25,6 @@ async def send_part(box, update):
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="12.18")
 async def test_cancellation_drops_a_partial_upload(tmp_path):
     keys = {"tenant": "tenant", "dataset": "task", "trainer": "trainer", "min_updates": 1}
     spec = TaskSpec(name="task", train_seconds=0, round_seconds=3000, **keys)
@@ -43,8 +42,10 @@ async def test_cancellation_drops_a_partial_upload(tmp_path):
             await asyncio.to_thread(client.cancel_task, "task")
             await box.receive(control.Revoke)
             await box.send(control.Release(box.grant.lease, "revoked"))
-            await asyncio.sleep(CLEANUP_SECONDS)
-            kept_bytes = await send_part(box, update)
+            for _ in range(MAX_POLL_COUNT):
+                await asyncio.sleep(1)
+                if (kept_bytes := await send_part(box, update)) == 0:
+                    break
         finally:
             await box.close()
 

@@ -1,7 +1,5 @@
 """The spools of a node's workers after `lomara cell add`."""
 
-import time
-
 import pytest
 from support.commands import run_lomara
 from support.waiting import wait_until
@@ -10,11 +8,9 @@ from lomara.config import NODE_FILE_NAME
 from lomara.deployment.local import LocalCluster
 
 BUDGET_MB = 300
-ADJUSTMENT_SECONDS = 2  # Longer than the interval of a worker's maintenance.
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="12.16")
 def test_spools_fit_the_budget_after_a_cell_is_added(tmp_path):
     cluster = LocalCluster.create(tmp_path / "cluster", coordinator_count=1)
     # A worker offers its upload memory as spool if that is larger than its disk budget.
@@ -24,8 +20,9 @@ def test_spools_fit_the_budget_after_a_cell_is_added(tmp_path):
         result = run_lomara("cell", "add", "--total", 2, "--directory", cluster.directory.path)
         result.check_returncode()
         wait_until(lambda: len(client.get_status().workers) == 2)
-        time.sleep(ADJUSTMENT_SECONDS)
-        workers = client.get_status().workers
 
-    assert len(workers) == 2
-    assert sum(worker.spool_bytes for worker in workers) <= BUDGET_MB * 10**6
+        def fits_budget():
+            sizes = [worker.spool_bytes for worker in client.get_status().workers]
+            return len(sizes) == 2 and sum(sizes) <= BUDGET_MB * 10**6
+
+        wait_until(fits_budget)

@@ -19,7 +19,6 @@ def server(tmp_path_factory):
         yield running
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="13.14")
 def test_upload_has_the_checksum_that_object_lock_requires(server):
     bucket, requests = Repository(f"s3://{BUCKET}/locked", server.endpoint_url).bucket, []
     events = bucket._client.meta.events
@@ -31,16 +30,39 @@ def test_upload_has_the_checksum_that_object_lock_requires(server):
     assert names & {"content-md5", "x-amz-sdk-checksum-algorithm"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="13.14")
 def test_prune_aborts_an_interrupted_multipart_upload(server):
     repository = Repository(f"s3://{BUCKET}/pruned", server.endpoint_url)
-    key = f"pruned/{BLOB_DIRECTORY}interrupted"
-    upload_id = server.client.create_multipart_upload(Bucket=BUCKET, Key=key)["UploadId"]
-    server.client.upload_part(Bucket=BUCKET, Key=key, UploadId=upload_id, PartNumber=1, Body=b"x")
+    blob_key = f"{BLOB_DIRECTORY}1-interrupted.{'0' * 32}"
+    keys = [f"pruned/{blob_key}", f"pruned/{BLOB_DIRECTORY}foreign", f"other/{blob_key}"]
+    for key in keys:
+        upload_id = server.client.create_multipart_upload(Bucket=BUCKET, Key=key)["UploadId"]
+        server.client.upload_part(
+            Bucket=BUCKET, Key=key, UploadId=upload_id, PartNumber=1, Body=b"x"
+        )
     state = ClusterState(copy_count=2)
     with repository.start_backup() as writer:
         writer.finish([encode_snapshot(state, b"")], state)
 
-    repository.prune(1)
+    assert repository.prune(1).warning == ""
 
-    assert server.client.list_multipart_uploads(Bucket=BUCKET, Prefix=key).get("Uploads", []) == []
+    listings = [server.client.list_multipart_uploads(Bucket=BUCKET, Prefix=key) for key in keys]
+    assert [len(listing.get("Uploads", ())) for listing in listings] == [0, 1, 1]
+
+
+def test_bucket_with_default_retention_takes_small_and_multipart_objects(server):
+    server.client.create_bucket(Bucket="retained", ObjectLockEnabledForBucket=True)
+    rule = {"DefaultRetention": {"Mode": "GOVERNANCE", "Days": 1}}
+    server.client.put_object_lock_configuration(
+        Bucket="retained", ObjectLockConfiguration={"ObjectLockEnabled": "Enabled", "Rule": rule}
+    )
+    bucket, headers = Repository("s3://retained", server.endpoint_url).bucket, []
+    events = bucket._client.meta.events
+    events.register(
+        "before-send.s3.UploadPart", lambda request, **_: headers.append(request.headers)
+    )
+
+    for content in (b"", b"small", bytes(64 << 20) + b"last part"):
+        bucket.write_object("key", content)
+        assert bucket.read_object("key") == content
+
+    assert ["Content-MD5" in item for item in headers] == [True, True]

@@ -8,7 +8,12 @@ from support.scenario import WORKER, Scenario
 from lomara.core.evaluations.arrays import decode_values
 from lomara.core.leases.lifecycle import find_lease
 from lomara.leadership.controller import Controller
-from lomara.leadership.expiry import MAX_DEFERRAL_SECONDS, PAUSE_GRACE_SECONDS, ExpiryQueue
+from lomara.leadership.expiry import (
+    MAX_DEFERRAL_SECONDS,
+    MAX_PAUSE_SECONDS,
+    PAUSE_GRACE_SECONDS,
+    ExpiryQueue,
+)
 from lomara.leadership.formats import decode_batch, encode_batch
 from lomara.protocol import link
 from lomara.protocol.box import ARRAYS_FEATURE, Evaluation, Hello
@@ -82,7 +87,6 @@ def test_only_an_evaluation_outlasts_its_deadline_while_the_leader_pauses_report
     assert delays[lease_ids[1]] == step_seconds
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="16.38")
 def test_new_leader_keeps_an_evaluation_that_its_predecessor_deferred():
     scenario = Scenario()
     scenario.submit(evaluation_box_count=3)
@@ -99,3 +103,5 @@ def test_new_leader_keeps_an_evaluation_that_its_predecessor_deferred():
         expired_ids += successor.take_expired()
 
     assert not expired_ids
+    state.time += MAX_PAUSE_SECONDS + PAUSE_GRACE_SECONDS
+    assert successor.take_expired() == [lease_id]

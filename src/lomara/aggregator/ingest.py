@@ -163,6 +163,7 @@ class IngestWorker(ABC, Generic[_Context, _Sums]):
                 self._control.disconnect_box(order)
             case link.RevokeLease(lease_id):
                 self._control.revoke_lease(lease_id)
+                self._uploads.record_revocation(lease_id)
                 self._sums.withdraw_update(lease_id)
             case link.AnswerBox(answer):
                 context.resolver.record_answer(answer)

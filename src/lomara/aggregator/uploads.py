@@ -58,6 +58,7 @@ class _Upload:
     connection: Connection | None = None  # The one that is sending the body.
     idle: asyncio.Event = field(default_factory=asyncio.Event)  # Set without a connection.
     idle_time: float = 0.0
+    is_revoked: bool = False
     outcome: asyncio.Task[Answer | Failure] | None = None  # Set once the last byte is in.
 
 
@@ -346,13 +347,26 @@ class UploadReceiver:
         if lease_id in self._restored:
             self._restored.pop(lease_id)[1].release()
 
+    def record_revocation(self, lease_id: str) -> None:
+        self._drop_restored_upload(lease_id)
+        if upload := self._uploads.get(lease_id):
+            upload.is_revoked = True
+
     def drop_expired_uploads(self) -> None:
-        """An interrupted upload stays until its deadline, because its lease may be suspended."""
+        """Unless its lease is revoked, an interrupted upload stays until its deadline.
+
+        The lease may be suspended.
+        """
         for label, _ in list(self._restored.values()):
             if label.expiry_wall_time < time.time():
                 self._drop_restored_upload(label.lease)
         min_deadline = _get_min_deadline(self._context)
-        expired = [x for x in self._uploads.values() if x.ticket.expiry_time < min_deadline]
+        expired = [
+            upload
+            for upload in self._uploads.values()
+            if upload.ticket.expiry_time < min_deadline
+            or (upload.is_revoked and not upload.connection)
+        ]
         for upload in expired:
             if upload.outcome is not None:
                 continue

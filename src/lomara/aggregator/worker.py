@@ -137,6 +137,8 @@ class Worker(IngestWorker[WorkerContext, HoldingSumWriter]):
         return list({x.node: x.peer_address for x in workers if x.node != node}.values())
 
     async def maintain(self) -> None:
+        config = self._context.config  # `cell add` changes its number of workers.
+        self._spool.set_budget(config.worker_spool_bytes, config.total_worker_count)
         self._subtotals.drop_idle_rounds()
         self._rounds.preparations.drop_expired_preparations()
         self._rounds.drop_expired_results()

@@ -118,6 +118,8 @@ def prune_backups(
         *result.backup_names,
         sep="\n",
     )
+    if result.warning:
+        print_warning(result.warning)
 
 
 def restore_backup(

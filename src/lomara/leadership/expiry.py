@@ -15,6 +15,7 @@ DECISION_GRACE_SECONDS = 120.0
 # deferred reports, and for at most MAX_DEFERRAL_SECONDS past its lease's deadline.
 PAUSE_GRACE_SECONDS = 10.0
 MAX_DEFERRAL_SECONDS = 1800.0
+MAX_PAUSE_SECONDS = 30.0  # Of one pause.
 # A new leader adds the leases of this many boxes in each plan, so that its first grant waits for
 # no pass over the fleet.
 INDEXED_BOXES_PER_PLAN = 2000
@@ -28,19 +29,26 @@ class ExpiryQueue:
         self._buckets: dict[int, list[Lease]] = {}
         self._bucket_times: list[int] = []
         self._unindexed_boxes: dict[str, Box] = {}  # Their leases are in no bucket yet.
-        self._deferral_end_time = -math.inf
+        self._deferral_end_time = self._term_start_time = self._inherited_end_time = -math.inf
 
     def record_pause(self, real_seconds: float) -> None:
         self._deferral_end_time = self._state.get_time_after(real_seconds + PAUSE_GRACE_SECONDS)
 
-    def _may_be_deferred(self, lease: Lease) -> bool:
-        state = self._state
-        max_time = lease.deadline + state.clock.to_cluster_seconds(MAX_DEFERRAL_SECONDS)
-        end_time = min(self._deferral_end_time, max_time)
-        return state.time < end_time and lease.running and not lease.train
+    def _get_deferral_end_time(self, lease: Lease) -> float:
+        if lease.train or not lease.running:
+            return -math.inf
+        end_time = self._deferral_end_time
+        if lease.start_time <= self._term_start_time:
+            end_time = max(end_time, self._inherited_end_time)
+        max_seconds = self._state.clock.to_cluster_seconds(MAX_DEFERRAL_SECONDS)
+        return min(end_time, lease.deadline + max_seconds)
 
     def start_term(self) -> None:
+        """The previous leader may just have begun a pause, which is not logged."""
         self._unindexed_boxes = self._state.boxes.copy()
+        self._term_start_time = self._state.time
+        seconds = MAX_PAUSE_SECONDS + PAUSE_GRACE_SECONDS
+        self._inherited_end_time = self._state.get_time_after(seconds)
 
     def _index_next_boxes(self) -> None:
         for name in list(islice(self._unindexed_boxes, INDEXED_BOXES_PER_PLAN)):
@@ -74,8 +82,8 @@ class ExpiryQueue:
                     continue
                 if lease.extension_seconds and state.time < self._get_expiry_time(lease):
                     self.add(lease)
-                elif self._may_be_deferred(lease):
-                    self._push(lease, self._deferral_end_time)
+                elif state.time < (deferral_end_time := self._get_deferral_end_time(lease)):
+                    self._push(lease, deferral_end_time)
                 else:
                     may_be_held = state.boxes[lease.box].site in state.gateway_sites
                     end_time = lease.deadline + grace_seconds + may_be_held * MAX_HOLD_SECONDS

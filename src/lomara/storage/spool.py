@@ -279,6 +279,10 @@ class Spool:
         self._file_sizes[slot_path] = size
         return _FileSlot(self, size, slot_path, is_direct=True)
 
+    def set_budget(self, file_bytes: int | None, worker_count: int) -> None:
+        """Replace those arguments of the constructor, from the next refresh_capacity on."""
+        self._file_budget_bytes, self._worker_count = file_bytes, worker_count
+
     async def refresh_capacity(self) -> None:
         """Follow the free space of the disk, and delete the files that stay unused."""
         self._delete_free_files(idle_before=time.monotonic() - _IDLE_FILE_SECONDS)

@@ -418,7 +418,10 @@ def revoke_lease(
                 record_error(task, context.state.boxes[lease.box], reason, context.state.time)
     if lease.running or lease.capacity_state == "queued":
         stop_lease(context, lease, reason, context.state.time)
-        context.send_to_box(context.state.boxes[lease.box], RevokeLease(lease.id))
+        box, upload_worker = context.state.boxes[lease.box], lease.upload_worker
+        context.send_to_box(box, RevokeLease(lease.id))
+        if lease.train and upload_worker != box.worker and upload_worker in context.state.workers:
+            context.orders[upload_worker].append(RevokeLease(lease.id))  # It may have a part.
     if lease.decision == "open" and lease.train:
         decide_lease(context, lease, code)
     elif lease.decision == "open":

@@ -1,12 +1,14 @@
 """The objects under one prefix of a bucket."""
 
+import base64
 import contextlib
+import hashlib
 import io
 import os
 import re
 from collections.abc import Iterator
 from datetime import datetime
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import boto3
 import botocore.config
@@ -18,6 +20,7 @@ from boto3.s3.transfer import TransferConfig
 from lomara.protocol.errors import ErrorCode, LomaraError
 
 _URL = re.compile(r"s3://([A-Za-z0-9][\w.-]{1,254})((?:/[^/]+)*)/?")
+_DIRECTORY_BUCKET_SUFFIX = "--x-s3"
 _ERROR_CODES: dict[int, ErrorCode] = {400: "invalid", 403: "forbidden", 404: "not_found"}
 _CLIENT_CONFIG = botocore.config.Config(
     connect_timeout=10,
@@ -44,6 +47,14 @@ def _create_session() -> boto3.Session:
     return boto3.Session(botocore_session=session)
 
 
+def _add_content_md5(params: dict[str, Any], **_: object) -> None:
+    """Object Lock requires a checksum, and every store but a directory bucket accepts this one."""
+    body = params["Body"]
+    digest = hashlib.md5(body.read(), usedforsecurity=False).digest()
+    body.seek(0)
+    params["ContentMD5"] = base64.b64encode(digest).decode()
+
+
 class Bucket:
     """Keys are relative to the prefix. Every method blocks, is thread-safe, and retries."""
 
@@ -67,6 +78,10 @@ class Bucket:
                 )
             except ValueError as error:
                 raise LomaraError("invalid", f"{self.url}: {error}") from error
+        if not self._name.endswith(_DIRECTORY_BUCKET_SUFFIX):
+            for operation in ("PutObject", "UploadPart"):
+                event = f"before-parameter-build.s3.{operation}"
+                self._client.meta.events.register(event, _add_content_md5)
 
     @contextlib.contextmanager
     def _convert_errors(self, key: str) -> Iterator[None]:
@@ -115,3 +130,22 @@ class Bucket:
     def delete_object(self, key: str) -> None:
         with self._convert_errors(key):
             self._client.delete_object(Bucket=self._name, Key=self._prefix + key)
+
+    def list_multipart_uploads(self, directory: str) -> list[tuple[str, str]]:
+        """Return the rest of the key and the ID of each unfinished upload under `directory`."""
+        prefix = self._prefix + directory
+        with self._convert_errors(directory):
+            # MinIO takes a Prefix for one object's whole key.
+            pages = self._client.get_paginator("list_multipart_uploads").paginate(Bucket=self._name)
+            return [
+                (item["Key"].removeprefix(prefix), item["UploadId"])
+                for page in pages
+                for item in page.get("Uploads", ())
+                if item["Key"].startswith(prefix)
+            ]
+
+    def abort_multipart_upload(self, key: str, upload_id: str) -> None:
+        with self._convert_errors(key):
+            self._client.abort_multipart_upload(
+                Bucket=self._name, Key=self._prefix + key, UploadId=upload_id
+            )

@@ -64,6 +64,7 @@ class PruneResult(NamedTuple):
     backup_names: list[str]
     blob_count: int
     blob_bytes: int
+    warning: str = ""
 
 
 def _get_blob_key(blob: StoredBlob) -> str:
@@ -317,7 +318,18 @@ class Repository:
             keys = [BLOB_DIRECTORY + key for key in blob_keys]
             with ThreadPoolExecutor(_THREAD_COUNT) as executor:
                 list(executor.map(delete_object, keys + [LOCK_DIRECTORY + name for name in locks]))
+            try:
+                self._abort_interrupted_uploads(lock)
+            except LomaraError as error:  # It needs two rights that a prune's user may lack.
+                return result._replace(warning=f"interrupted uploads may remain: {error.message}")
         return result
+
+    def _abort_interrupted_uploads(self, lock: Lock) -> None:
+        """No backup uploads while a prune holds its lock."""
+        for key, upload_id in self.bucket.list_multipart_uploads(BLOB_DIRECTORY):
+            if _BLOB_KEY.fullmatch(key):
+                lock.check_held()
+                self.bucket.abort_multipart_upload(BLOB_DIRECTORY + key, upload_id)
 
     def _plan_prune(self, keep_count: int) -> tuple[PruneResult, list[str]]:
         manifests, errors = self.scan_manifests()
