@@ -6,7 +6,8 @@ from differential.comparison import list_differences
 from differential.features import create_case, list_absent_features
 from differential.run import run_case
 
-pytestmark = pytest.mark.slow
+# A worker holds a sum for only 0.5 s, so an overloaded machine has no such round.
+pytestmark = [pytest.mark.slow, pytest.mark.exclusive]
 
 ROWS = [
     {"encoding": "quantized", "optimizer": "fedadam", "staleness": "complete", "work": "elastic"},

@@ -39,9 +39,10 @@ def start_disk_step(byte_count: int = 0) -> None:
         step.seconds, step.byte_count = 0.0, byte_count
 
 
-def _call_function(step: _Step, function: Callable[[], _Result]) -> _Result:
+def _call_function(step: _Step, functions: list[Callable[[], _Result]]) -> _Result:
+    """Empty `functions`, which the executor still refers to after it has delivered the result."""
     _current_step.set(step)
-    return function()
+    return functions.pop()()
 
 
 class DiskThreads:
@@ -95,7 +96,7 @@ class DiskThreads:
             function = self._queued.pop(result := next(iter(self._queued)))
             if not result.done():
                 call = loop.run_in_executor(
-                    self._executor, _call_function, step := _Step(), function
+                    self._executor, _call_function, step := _Step(), [function]
                 )
                 self._running[result] = step
                 call.add_done_callback(partial(self._finish_call, result))
