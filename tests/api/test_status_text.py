@@ -1,14 +1,16 @@
 """Submission and status name the real reason for which a task does not run."""
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 from support.lease_states import create_lease
 from support.scenario import Scenario
 from support.status_scenarios import FAMILY, join_box
 
+from lomara.cli.task import _describe_task
 from lomara.coordinator.api.operations.sites import _describe_box
 from lomara.core.commands import ChangeSlices
-from lomara.protocol import link, routes
+from lomara.protocol import api, link, routes
 from lomara.protocol.box import Release
 from lomara.testing.api_cluster import (
     CAPACITY,
@@ -44,6 +46,22 @@ async def test_key_that_no_box_meets_is_the_limiting_setting(api_cluster, settin
     await wait_until(lambda: get_share(api_cluster).reason == reply.json["warnings"][0])
     outlook = get_share(api_cluster).outlook
     assert (outlook.limiting_setting, outlook.expected_share) == (setting, 0)
+
+
+async def test_submission_and_status_show_the_share_bound_of_fast_boxes(api_cluster):
+    await join_box(api_cluster)
+    scheduler = api_cluster.drivers[api_cluster.leader].controller.scheduler
+    box = scheduler.fleet.boxes["north-1"]
+    box.slowdown, box.is_speed_measured = 0.5, True
+    reply = (await api_cluster.submit(create_spec(train_seconds=60, target_updates=None))).json
+    (warning,) = reply["warnings"]
+    assert "only about 50%" in warning and "Lower round_seconds to 30" in warning
+    assert reply["outlook"]["limiting_setting"] == "round_seconds"
+
+    reply = await api_cluster.call(routes.GET_TASK, task="xray")
+    task = msgspec.convert(reply.json, api.TaskDetail)
+    task.share.outlook = api.Outlook(1.0, 0.5, 0.5, "round_seconds", [], warning)
+    assert _describe_task(task)["warning"] == warning
 
 
 async def test_paused_or_offline_box_is_not_said_to_lack_the_dataset(api_cluster):

@@ -3,7 +3,7 @@
 import pytest
 
 from lomara.coordinator.cells.shares import CellShare, merge_shares
-from lomara.protocol.api import ShareStatus
+from lomara.protocol.api import Outlook, ShareStatus
 
 
 def create_cell_share(cell, slot_count, eligible_box_count):
@@ -44,3 +44,17 @@ def test_reason_without_a_cell_counts_the_offline_boxes_of_all(slot_counts, expe
         item.share.reason = f"INFEASIBLE; {item.share.unavailable_boxes}"
 
     assert merge_shares(cells).reason == expected_reason
+
+
+@pytest.mark.parametrize(
+    ("other_slot_count", "other_warning", "expected"),
+    [(4.0, "OTHER", "MAIN"), (4.0, "", ""), (0.0, "", "MAIN")],
+)
+def test_share_bound_is_reported_only_if_each_entitled_cell_has_one(
+    other_slot_count, other_warning, expected
+):
+    main, other = create_cell_share(0, 8, 8), create_cell_share(1, 4, 4)
+    main.share.outlook = Outlook(8.0, 1.0, 0.8, "round_seconds", [], "MAIN")
+    other.share.outlook = Outlook(other_slot_count, 1.0, 1.0, "dataset", [], other_warning)
+
+    assert merge_shares([main, other]).outlook.warning == expected

@@ -168,6 +168,7 @@ def _describe_task(task: TaskDetail) -> dict[str, object]:
         "dominant share": f"{share.dominant_share:.1%} of the fleet's {share.dominant_resource}",
         **({"stalled": task.stall} if task.stall else {}),
         **({"can expect": describe_outlook(share.outlook)} if share.outlook else {}),
+        **({"warning": share.outlook.warning} if share.outlook and share.outlook.warning else {}),
         "limited by": share.reason,
         "errors": task.error_counts,
         **{f"errors at {site}": counts for site, counts in sorted(task.site_error_counts.items())},

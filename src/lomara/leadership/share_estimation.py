@@ -9,6 +9,7 @@ from lomara.core.jobs.demand import is_waiting_for_members
 from lomara.core.rounds.sealing import MAX_ROUND_FACTOR
 from lomara.leadership.availability import FAILING
 from lomara.leadership.feasibility import SNAPSHOT_TOLERANCE, Infeasibility, find_infeasibility
+from lomara.leadership.share_bound import ShareBound, find_share_bound
 from lomara.protocol.api import Outlook, ShareStatus
 from lomara.protocol.tasks import TaskSpec
 from lomara.protocol.work import WorkBounds
@@ -73,7 +74,17 @@ def forecast_outlook(
         demands = zip(specs, (job.supply for job in jobs), counts.tolist(), strict=False)
         others = [demand for demand in demands if demand[2] > 0]
     infeasibility = find_infeasibility(scheduler, requirements, fleet)
-    return _create_outlook((spec, supply, float(counts[-1])), others, slot_count, infeasibility)
+    outlook = _create_outlook((spec, supply, float(counts[-1])), others, slot_count, infeasibility)
+    if infeasibility is None:
+        entitled = outlook.entitled_slot_count
+        _apply_bound(outlook, find_share_bound(scheduler.fleet, requirements, supply, entitled))
+    return outlook
+
+
+def _apply_bound(outlook: Outlook, bound: ShareBound | None) -> None:
+    if bound is not None:
+        outlook.expected_share = min(outlook.expected_share, bound.share)
+        outlook.limiting_setting, outlook.warning = bound.setting, bound.description
 
 
 def advise_work_bounds(spec: TaskSpec, outlook: Outlook | None) -> list[str]:
@@ -136,6 +147,9 @@ def get_outlook(
             and _has_slow_boxes(scheduler, job)
         ):
             outlook.limiting_setting = "max_staleness"
+    is_missing_share = (status.window_share or 1.0) < policy.PROMISED_SHARE
+    if is_missing_share and outlook.expected_share:
+        _apply_bound(outlook, find_share_bound(scheduler.fleet, job.requirements, *demand[1:], job))
     return outlook
 
 

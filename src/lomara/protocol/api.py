@@ -245,6 +245,7 @@ class Outlook(Struct):
     expected_share: float  # Of the entitlement.
     limiting_setting: str  # The key of the task file that limits one of those. Empty: none.
     conflicting_tasks: list[str]  # The tasks that keep expected_share under 1.
+    warning: str = ""  # Why no schedule can keep the promised share, and the setting that helps.
 
 
 class ShareStatus(Struct):

@@ -32,6 +32,10 @@ def estimate_train_seconds(box: BoxState, job: JobState) -> float:
     return training.seconds * box.slowdown
 
 
+def estimate_slowdown(box: BoxState) -> float:
+    return box.slowdown if box.is_speed_measured else _estimate_unconfirmed_slowdown(box)
+
+
 def _estimate_unconfirmed_slowdown(box: BoxState) -> float:
     """Compare with the job's present median, which by now may have corrected its declaration."""
     for key, item in box.times.items():
@@ -55,8 +59,7 @@ def record_training(box: BoxState, job: JobState, measurement: BoxTime, box_coun
     elif box.is_speed_measured or own is None or own.is_lower_bound:
         # A fast box reports more often, so it counts once unless its slowdown corrects that.
         running_count = job.lease_count - job.evaluation_lease_count - 1
-        slowdown = box.slowdown if box.is_speed_measured else _estimate_unconfirmed_slowdown(box)
-        training.add_sample(seconds / slowdown, max(running_count, 0))
+        training.add_sample(seconds / estimate_slowdown(box), max(running_count, 0))
     median_seconds = max(training.seconds, policy.MIN_MEASURED_SECONDS)
     shared_seconds = training.seconds * box.slowdown
     is_shared = box.is_speed_measured and training.is_calibrated

@@ -84,8 +84,11 @@ def _merge_outlooks(cells: list[CellShare], main: Outlook | None) -> Outlook | N
     slot_count = sum(outlook.entitled_slot_count for outlook in outlooks)
     if main is None or not slot_count:
         return main
+    # A bound in some cells is none for the whole fleet.
+    is_bounded = all(x.warning for x in outlooks if x.entitled_slot_count)
     return replace(
         main,
+        warning=main.warning if is_bounded else "",
         entitled_slot_count=slot_count,
         fleet_fraction=slot_count / max(sum(item.capacity[0] for item in cells), 1.0),
         expected_share=sum(x.expected_share * x.entitled_slot_count for x in outlooks) / slot_count,

@@ -197,7 +197,10 @@ def review_new_task(
         outlook = forecast_outlook(scheduler, spec, *sizes, cluster)
     if outlook and infeasibility:
         outlook = api.Outlook(0.0, 0.0, 0.0, infeasibility.setting, [])
-    warnings += advise_work_bounds(spec, outlook)
+    if outlook and outlook.warning:
+        warnings.append(outlook.warning)
+    else:
+        warnings += advise_work_bounds(spec, outlook)
     return warnings, hide_other_tenants(call, outlook)
 
 

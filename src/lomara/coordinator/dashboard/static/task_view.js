@@ -85,6 +85,7 @@ function describeOutlook(outlook) {
     `${formatShare(outlook.expected_share)} of its entitlement, which is ${formatPercent(outlook.fleet_fraction)} of the online slots.`,
     outlook.limiting_setting && [" The setting that limits it is ", createCode(outlook.limiting_setting), "."],
     conflicts,
+    outlook.warning && ` ${formatSentence(outlook.warning)}`,
   ];
 }
 

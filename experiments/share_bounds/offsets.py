@@ -1,0 +1,70 @@
+"""Search for constant lag offsets, one for each task, with which the scheduler keeps every share.
+
+python experiments/share_bounds/offsets.py unequal-slices --set TARGET_SHARE=0.93 --steps 5
+
+The search sees earlier runs of the same case, so its offsets use hindsight. Step 0 has only
+those of --offset.
+"""
+
+import argparse
+from collections import Counter
+from unittest.mock import patch
+
+from cases import create_cases, describe_result
+
+from lomara.scheduling import dispatch, lag, policy, work
+from lomara.scheduling.fleet import BoxState
+from lomara.scheduling.jobs import JobState
+
+OFFSET_SECONDS_PER_SHARE = 250.0
+SEARCH_TARGET_SHARE = 0.92
+MIN_STEP_SECONDS = -3.0
+
+
+def reserve_boxes(datasets: list[str], max_lag_seconds: float) -> None:
+    """A box with one of `datasets` idles before it runs another dataset's job with less lag."""
+
+    def create_offer(box: BoxState, job: JobState, now: float) -> work.Work | None:
+        is_scarce = any(name in datasets for name in box.capacity.datasets)
+        is_foreign = job.job.spec.dataset not in datasets
+        is_withheld = is_scarce and is_foreign and job.lag_seconds < max_lag_seconds
+        return None if is_withheld else work.create_offer(box, job, now)
+
+    dispatch.create_offer = create_offer
+
+
+def search_offsets(name: str, step_count: int, initial_offsets: dict[str, float]) -> None:
+    case, offsets, project_lag = create_cases()[name], Counter(), lag._project_lag
+    offsets.update(initial_offsets)
+    for step in range(step_count + 1):
+        with patch.object(lag, "_project_lag", lambda x: project_lag(x) + offsets[x.job.name]):
+            shares, description = describe_result(case.run())
+        print(f"{name} step {step}: {description}", flush=True)
+        if min(shares.values()) >= policy.PROMISED_SHARE:
+            print("  offsets", {task: round(value, 1) for task, value in offsets.items()})
+            return
+        for task, share in shares.items():
+            seconds = OFFSET_SECONDS_PER_SHARE * (SEARCH_TARGET_SHARE - share)
+            offsets[task] += max(seconds, MIN_STEP_SECONDS)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("cases", nargs="+")
+    parser.add_argument("--set", action="append", default=[], metavar="CONSTANT=VALUE")
+    parser.add_argument("--offset", action="append", default=[], metavar="TASK=SECONDS")
+    parser.add_argument("--steps", type=int, default=0)
+    parser.add_argument("--reserve", action="append", default=[], metavar="DATASET")
+    parser.add_argument("--reserve-lag-seconds", type=float, default=25.0)
+    arguments = parser.parse_args()
+    for assignment in arguments.set:
+        constant, value = assignment.split("=")
+        setattr(policy, constant, type(getattr(policy, constant))(value))
+    offsets = {task: float(value) for task, value in (x.split("=") for x in arguments.offset)}
+    reserve_boxes(arguments.reserve, arguments.reserve_lag_seconds)
+    for name in arguments.cases:
+        search_offsets(name, arguments.steps, offsets)
+
+
+if __name__ == "__main__":
+    main()
