@@ -32,5 +32,4 @@ and "Proof" that the journal shows two cases that no rule can tell apart, or a b
 | 7.274 | Suspensions cost the share at `max_leases` | `scheduling/test_known_misses.py::test_workload_keeps_the_share` | Yes |
 | 7.325 | A restore is refused after a downgrade | `deployment/test_restore_sequences.py::test_restore_accepts_current_records_after_a_downgrade` | Yes |
 | 7.390 | A task whose leases cannot finish costs a neighbour its share | `scheduling/test_understated_training.py::test_understated_task_yields_to_a_task_that_needs_every_box` | Yes |
-| 10.14 | A fractional NVFlare step count is rounded | `agent/test_nvflare_runner.py::test_sample_count_is_nvflares_weight` | On paper |
 | 10.13 | A positional trainer swaps tensors of equal shapes | `agent/test_returned_arrays.py::test_exchanged_copies_need_a_declared_order` | Yes, and proof |

@@ -10,6 +10,7 @@ A trainer is a function `train`, or a class or module with `train` and optional 
 import copy
 from collections.abc import Container, Iterator, Mapping, Sequence, Set
 from dataclasses import dataclass, field
+from fractions import Fraction
 from pathlib import Path
 from types import MappingProxyType
 from typing import TYPE_CHECKING, SupportsFloat
@@ -99,7 +100,7 @@ class TaskContext:
 @dataclass
 class TrainResult:
     model: Tensors  # The trained values of exactly the base version's tensors.
-    sample_count: int
+    sample_count: int | Fraction  # The update's weight. A float is refused, as a likely mistake.
     scalars: Scalars = field(default_factory=dict)
     # The steps taken, over the usual ones. None: as iterate_steps counted, or else
     # context.work_fraction if the trainer read that and the task has a max_work_fraction over 1,
@@ -110,7 +111,7 @@ class TrainResult:
 
 @dataclass
 class EvaluationResult:
-    sample_count: int
+    sample_count: int | Fraction
     scalars: Scalars = field(default_factory=dict)
     # Those of the task's `arrays`, which are summed over boxes. See lomara.metrics.
     arrays: Mapping[str, object] = field(default_factory=dict)
@@ -119,9 +120,9 @@ class EvaluationResult:
 @dataclass
 class MergedResult:
     models: Mapping[str, Tensors]  # By task. The trunk is read from the first task's model.
-    sample_count: int
+    sample_count: int | Fraction
     scalars: Mapping[str, Scalars] = field(default_factory=dict)  # By task.
     affinity: Sequence[Sequence[SupportsFloat]] | None = None  # [recipient][source]
     # By task, for those that were not trained on sample_count samples.
-    member_sample_counts: Mapping[str, int] = field(default_factory=dict)
+    member_sample_counts: Mapping[str, int | Fraction] = field(default_factory=dict)
     work_fraction: SupportsFloat | None = None  # As in a TrainResult.

@@ -121,8 +121,7 @@ flare.send(flare.FLModel(params=params, meta=meta))
     "value",
     [
         *(0, -3, None, True, False, "12", "text", [4], math.nan, math.inf, 10**400, 7, 7.0),
-        torch.tensor(10),
-        pytest.param(0.4, marks=pytest.mark.xfail(strict=True, reason="weights are integers")),
+        *(torch.tensor(10), 0.4, 10.6, 1e-9),
     ],
     ids=lambda value: repr(value)[:12],
 )
@@ -130,10 +129,6 @@ def test_sample_count_is_nvflares_weight(value):
     result = FLModel(params={}, meta={"NUM_STEPS_CURRENT_ROUND": value})
 
     assert _convert_step_count(value) == _get_num_steps_weight(result)
-
-
-def test_fractional_step_count_is_rounded_to_a_positive_integer():
-    assert list(map(_convert_step_count, (0.4, 10.4, 10.6))) == [1, 10, 11]
 
 
 @pytest.mark.parametrize(

@@ -183,3 +183,4 @@ def test_exact_statistics_of_int8_wait_until_every_worker_accepts_them(cluster_v
 
     assert terms.has_exact_statistics is expected
     assert terms.has_slice_scales is expected
+    assert terms.accepts_fractional_counts is expected

@@ -24,12 +24,12 @@ class Update(NamedTuple):
     base_version: int
     discount: float
     tasks: list[str]  # Those that its lease trained.
-    own_count: int  # The task's sample count, up to max_sample_count.
-    trunk_count: int
+    own_count: float  # The task's sample count, up to max_sample_count.
+    trunk_count: float
     work_fraction: float
 
 
-def limit_sample_count(spec: Json, sample_count: int) -> int:
+def limit_sample_count(spec: Json, sample_count: float) -> float:
     return min(sample_count, spec.get("max_sample_count", sample_count))
 
 

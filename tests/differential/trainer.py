@@ -2,6 +2,7 @@
 
 import json
 import time
+from fractions import Fraction
 from pathlib import Path
 
 import numpy as np
@@ -46,10 +47,11 @@ def train(model: Model, context: TaskContext) -> TrainResult:
     if context.config["has_local_tensors"]:
         _log_local_tensor(model, context, trained["personal"])
     scalars = compute_scalars(*key, "train", model)
-    return TrainResult(trained, get_sample_count(*key), scalars, get_work_fraction(*key, version))
+    count = Fraction(get_sample_count(*key))
+    return TrainResult(trained, count, scalars, get_work_fraction(*key, version))
 
 
 def evaluate(model: Model, context: TaskContext) -> EvaluationResult:
     key = (context.config["seed"], context.task, context.data_options["box"], "held-out")
     arrays = compute_arrays(*key[:-1], model)
-    return EvaluationResult(get_sample_count(*key), compute_scalars(*key, model), arrays)
+    return EvaluationResult(Fraction(get_sample_count(*key)), compute_scalars(*key, model), arrays)

@@ -40,8 +40,10 @@ def create_model(seed: int, task: str) -> Tensors:
     }
 
 
-def get_sample_count(seed: int, task: str, box: str, split: str = "train") -> int:
-    return int(create_generator(seed, task, box, split).integers(20, 100))
+def get_sample_count(seed: int, task: str, box: str, split: str = "train") -> float:
+    """About half of the counts have a fraction."""
+    generator = create_generator(seed, task, box, split)
+    return int(generator.integers(20, 100)) + max(float(generator.uniform(-1, 1)), 0)
 
 
 def get_work_fraction(seed: int, task: str, box: str, version: int) -> float:

@@ -32,8 +32,9 @@ def list_reports(lease):
     ]
 
 
-def filter_report(report):
+def filter_report(report, cluster_version=5):
     state = ClusterState(copy_count=2, enrolled_boxes={"own": "south", "other": "north"})
+    state.cluster_version = cluster_version
     return filter_frame(state, "south", link.ReportFrame(1, [report], None), lambda _: True)
 
 
@@ -58,3 +59,11 @@ def test_every_field_that_names_leases_is_tested():
         for name, value in msgspec.structs.asdict(report).items()
         if "other:1" in str(value)
     }
+
+
+def test_fractional_evaluation_is_forbidden_until_every_replica_decodes_it():
+    evaluation = Evaluation(OWN_LEASE, 0.4, {})
+    for report in (link.BoxSent(evaluation), link.EvaluationsPooled("task", 1, [evaluation])):
+        assert filter_report(report).reports == [report]
+        with pytest.raises(LomaraError, match="a sample count is a float"):
+            filter_report(report, cluster_version=4)

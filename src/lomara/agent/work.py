@@ -45,10 +45,10 @@ class UploadRecord(Protocol):
 class Update:
     body: Sequence[bytes | memoryview]  # Consecutive parts of a safetensors file.
     digest: str
-    sample_count: int
+    sample_count: float
     scalars: ScalarsByTask = field(default_factory=dict)
     affinity: list[list[float]] | None = None
-    member_sample_counts: dict[str, int] | None = None
+    member_sample_counts: dict[str, float] | None = None
     record: UploadRecord | None = None  # None: the update ends with its process.
     work_fraction: float | None = None  # The work that an elastic lease reports.
     is_work_fixed: bool = False  # Its trainer cannot change the amount once it has started.
@@ -60,9 +60,9 @@ class Update:
 
 @dataclass(slots=True)
 class HeldOutMetrics:
-    sample_count: int
+    sample_count: float
     scalars: ScalarsByTask
-    member_sample_counts: dict[str, int] | None = None
+    member_sample_counts: dict[str, float] | None = None
     arrays: ArrayValues | None = None  # As in an Evaluation.
 
 

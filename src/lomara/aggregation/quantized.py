@@ -29,7 +29,7 @@ class StreamCheck(NamedTuple):
 
     lease: str
     quantization: Quantization
-    sample_count: int
+    sample_count: float
     max_integer_change: int = MAX_INTEGER_DELTA
 
 
@@ -52,7 +52,7 @@ def read_checked_chunks(
     stream: Buffer,
     model_layout: Layout,
     quantization: Quantization,
-    sample_count: int,
+    sample_count: float,
     max_integer_change: int = MAX_INTEGER_DELTA,
     scratch: Array | None = None,
 ) -> Iterator[Chunk]:

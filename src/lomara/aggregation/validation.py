@@ -107,7 +107,7 @@ def validate_quantized_update(
     update: Buffer,
     model_layout: Layout,
     quantization: Quantization,
-    sample_count: int,
+    sample_count: float,
     *,
     max_norm: float = MAX_UPDATE_NORM,
     max_integer_change: int = MAX_INTEGER_DELTA,

@@ -54,7 +54,7 @@ from lomara.protocol.link import (
     WelcomeBox,
 )
 from lomara.protocol.reconnection import FALLBACK_LIMIT_MESSAGE, LINK_RESET_MESSAGE
-from lomara.protocol.values import parse_lease_id
+from lomara.protocol.values import FRACTIONAL_COUNT_MESSAGE, parse_lease_id
 from lomara.protocol.versions import VERSION_HEADER, filter_version
 from lomara.transport.channels import Channel, Multiplexer, is_channel_message
 from lomara.transport.inline import (
@@ -423,6 +423,9 @@ class ControlService:
             if isinstance(message, Release) and message.outcome != "uploaded":
                 self._sums.cancel_expected_update(message.lease)
             elif isinstance(message, Evaluation):
+                directory = self._context.directory
+                if message.has_fractional_count and not directory.accepts_fractional_counts:
+                    raise LomaraError("invalid", FRACTIONAL_COUNT_MESSAGE)
                 self._context.link.check_queue_space(connection.box)
             self._context.send_report(BoxSent(message))
 

@@ -76,7 +76,9 @@ def _load_sum(
 ) -> memoryview:
     """Check a gateway's sum in any of its forms, and return the dense or packed sum to store."""
     noise_factor = max(
-        ticket.quantization.compute_noise_factor(update.sample_count) if ticket.quantization else 1
+        ticket.quantization.compute_noise_factor(update.exact_sample_count)
+        if ticket.quantization
+        else 1
         for ticket, update in zip(tickets, updates, strict=True)
     )
     dense_size, limits = get_sum_layout(layout).size, [ticket.limits for ticket in tickets]
@@ -92,7 +94,7 @@ def _load_sum(
         return _load_forwarded_updates(data, layout, tickets, updates, allocate)
     if (quantization := tickets[0].quantization) is None or quantization.is_clipped:
         raise LomaraError("invalid", "the sum of a private task is rounded; expected it exact")
-    bits = quantization.compute_sum_bits(update.sample_count for update in updates)
+    bits = quantization.compute_sum_bits(update.exact_sample_count for update in updates)
     total = allocate(dense_size)
     decode_sum(total, data, layout, updates, noise_factor * compute_noise_factor(bits), limits)
     return total
@@ -111,10 +113,8 @@ def _load_forwarded_updates(
         if len(stream) > (max_size := get_max_upload_size(ticket, layout)):
             message = f"the update of {ticket.lease} has {len(stream)} bytes, over {max_size}"
             raise LomaraError("invalid", message)
-        if (
-            validate_upload(ticket, stream, layout, update.sample_count, None, checks_chunks=False)
-            != update.norm
-        ):
+        count = update.exact_sample_count
+        if validate_upload(ticket, stream, layout, count, None, checks_chunks=False) != update.norm:
             raise LomaraError("invalid", f"the update of {ticket.lease} declares another norm")
         terms.append(create_term(ticket, update, stream))
     try:

@@ -61,6 +61,7 @@ def create_grant(
         has_exact_statistics=terms.has_exact_statistics,
         has_slice_scales=terms.has_slice_scales,
         is_dithered=terms.is_dithered,
+        accepts_fractional_counts=terms.accepts_fractional_counts,
         commit_wall_time=context.link.frame_wall_time,
         slices=lease.slices,
         is_uplink_fixed=terms.is_uplink_fixed,

@@ -77,7 +77,9 @@ def create_term(ticket: Ticket, update: Update, data: memoryview) -> Term:
     check = None
     if ticket.quantization:
         max_change = ticket.limits.compute_integer_limit(update.sample_count)
-        check = StreamCheck(ticket.lease, ticket.quantization, update.sample_count, max_change)
+        check = StreamCheck(
+            ticket.lease, ticket.quantization, update.exact_sample_count, max_change
+        )
     return Term(data, update.weight, (), update.head_weights, check)
 
 

@@ -56,6 +56,7 @@ class Ticket(Record):
     quantization: Quantization | None = None
     frozen: Blob | None = None
     pools_head_work: bool = False  # As in LeaseTerms.
+    accepts_fractional_counts: bool = False  # As in Grant.
 
     @property
     def expiry_time(self) -> float:
@@ -118,6 +119,7 @@ def create_ticket(terms: LeaseTerms, lease: LeaseOrder, site: str) -> Ticket:
     ticket.max_extension_seconds = lease.max_extension_seconds
     ticket.patches = terms.patches
     ticket.pools_head_work = terms.pools_head_work
+    ticket.accepts_fractional_counts = terms.accepts_fractional_counts
     ticket.quantization = terms.quantization
     ticket.frozen = terms.frozen.blob if terms.frozen else None
     return ticket

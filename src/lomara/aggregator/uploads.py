@@ -1,6 +1,7 @@
 """An update's path through a worker: resumable receipt, validation, commit and answer."""
 
 import asyncio
+import math
 import mmap
 import operator
 import time
@@ -21,7 +22,12 @@ from lomara.protocol.errors import LomaraError
 from lomara.protocol.limits import NormExcess, describe_excess
 from lomara.protocol.link import MemberWeight, Update, UpdateRejected
 from lomara.protocol.tensors import Layout
-from lomara.protocol.values import BYTES_PER_MEGABIT, get_non_finite_marker
+from lomara.protocol.values import (
+    BYTES_PER_MEGABIT,
+    FRACTIONAL_COUNT_MESSAGE,
+    get_non_finite_marker,
+    has_fractional_count,
+)
 from lomara.storage.checkpoints import UploadLabel
 from lomara.storage.spool import Slot, Spool, SpoolError
 from lomara.transport.connection import Connection
@@ -81,6 +87,10 @@ def check_declared_values(ticket: Ticket, request: Upload | SumMember) -> None:
         raise LomaraError("invalid", "the lease is for evaluation only and takes no update")
     if request.sample_count == 0:
         raise LomaraError("invalid", "the update has sample_count=0; expected at least 1")
+    if not ticket.accepts_fractional_counts and has_fractional_count(
+        request.sample_count, request.member_sample_counts
+    ):
+        raise LomaraError("invalid", FRACTIONAL_COUNT_MESSAGE)
     # min_sum_size can omit the member with the largest count from a sum.
     is_valid = operator.eq if isinstance(request, Upload) else operator.le
     if (counts := request.member_sample_counts) and not (
@@ -118,22 +128,23 @@ def check_declared_values(ticket: Ticket, request: Upload | SumMember) -> None:
 def create_update(ticket: Ticket, request: Upload | SumMember, norm: float) -> Update:
     count = request.sample_count
     weight = float(min(count, ticket.max_sample_count))
-    update = Update(ticket.lease, count, weight, norm, request.scalars, request.affinity)
+    update = Update(ticket.lease, math.ceil(count), weight, norm, request.scalars, request.affinity)
     update.work_fraction = request.work_fraction
     if request.member_sample_counts or ticket.max_sample_counts:
-        update.members = _compute_member_weights(ticket, update, request.member_sample_counts or {})
+        update.members = _compute_member_weights(ticket, update, request)
     return update
 
 
 def _compute_member_weights(
-    ticket: Ticket, update: Update, counts: dict[str, int]
+    ticket: Ticket, update: Update, request: Upload | SumMember
 ) -> dict[str, MemberWeight] | None:
     limits = ticket.max_sample_counts or (ticket.max_sample_count,) * len(ticket.tasks)
-    members = {}
+    counts, members = request.member_sample_counts or {}, {}
     for task, limit in zip(ticket.tasks, limits, strict=True):
-        count = counts.get(task, update.sample_count)
-        if (count, min(count, limit)) != (update.sample_count, update.weight):
-            members[task] = MemberWeight(count, float(min(count, limit)))
+        count = counts.get(task, request.sample_count)
+        member = MemberWeight(math.ceil(count), float(min(count, limit)))
+        if (member.sample_count, member.weight) != (update.sample_count, update.weight):
+            members[task] = member
     return members or None
 
 
@@ -147,7 +158,7 @@ def validate_upload(
     ticket: Ticket,
     data: memoryview,
     layout: Layout,
-    sample_count: int,
+    sample_count: float,
     digest: str | None,
     checks_chunks: bool,
 ) -> float:

@@ -115,6 +115,11 @@ def delegates_manifests(state: ClusterState) -> bool:
     )
 
 
+def accepts_fractional_counts(state: ClusterState) -> bool:
+    """Whether an update or an evaluation may have a sample count that is a float."""
+    return _has_version_5(state)
+
+
 def bounds_model_norm(state: ClusterState) -> bool:
     """A job's model_norm follows only a majority's steps, and a fork inherits its version's."""
     return _has_version_5(state)

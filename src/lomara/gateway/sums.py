@@ -72,7 +72,7 @@ _ReservationReply = asyncio.Future[link.MembersReserved]
 def _describe_member(ticket: Ticket, update: link.Update) -> SumMember:
     return SumMember(
         ticket.text,
-        update.sample_count,
+        update.exact_sample_count,
         update.norm,
         update.scalars,
         update.affinity,
@@ -202,7 +202,12 @@ class GatewaySumWriter(SumWriter):
         lease_id = ticket.lease
         self._held_lease_ids.add(lease_id)
         upload = Upload(
-            ticket.text, slot.size, digest, update.sample_count, update.scalars, update.affinity
+            ticket.text,
+            slot.size,
+            digest,
+            update.exact_sample_count,
+            update.scalars,
+            update.affinity,
         )
         upload.member_sample_counts = update.member_sample_counts
         upload.work_fraction, upload.confirms_sum = update.work_fraction, confirms_sum
@@ -428,7 +433,7 @@ class GatewaySumWriter(SumWriter):
         total = await super()._compute_sum(batch)
         # A private task's bound on each box's influence would not hold for a rounded sum.
         if quantization and self._min_sum_size > 1 and not quantization.is_clipped:
-            bits = quantization.compute_sum_bits(item.sample_count for item in batch.updates)
+            bits = quantization.compute_sum_bits(item.exact_sample_count for item in batch.updates)
             return await round_sum(self._context, members, total, bits)
         return total
 

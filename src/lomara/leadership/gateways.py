@@ -10,15 +10,21 @@ from itertools import islice
 
 from msgspec.structs import replace
 
-from lomara.core.compatibility import accepts_incomplete_sums, forces_native_updates
+from lomara.core.compatibility import (
+    accepts_fractional_counts,
+    accepts_incomplete_sums,
+    forces_native_updates,
+)
 from lomara.core.jobs.demand import can_publish, get_open_version
 from lomara.core.rounds.sealing import get_end_time, is_abort_due
 from lomara.core.state import ClusterState, Job
 from lomara.protocol import link
+from lomara.protocol.box import Evaluation
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.gateways import get_task_key
 from lomara.protocol.health import WorkerHealth
 from lomara.protocol.limits import NormExcess
+from lomara.protocol.values import FRACTIONAL_COUNT_MESSAGE
 from lomara.protocol.versions import filter_version
 
 MAX_REJECTION_LENGTH = 500
@@ -75,6 +81,13 @@ def _filter_report(
             if not is_box_of_site(state, lease_id.rpartition(":")[0], site):
                 raise LomaraError("forbidden", f"lease {lease_id!r} is not of site {site}")
 
+    def check_evaluations(*evaluations: Evaluation) -> None:
+        check_leases(*(evaluation.lease for evaluation in evaluations))
+        if not accepts_fractional_counts(state) and any(
+            x.has_fractional_count for x in evaluations
+        ):
+            raise LomaraError("forbidden", FRACTIONAL_COUNT_MESSAGE)
+
     match report:
         case link.BoxJoined(connection, hello):
             if hello.site == site and is_box_of_site(state, hello.box, site):
@@ -84,6 +97,9 @@ def _filter_report(
             return link.BoxLeft(hello.box, connection, 0.0)
         case link.BoxLeft():  # It affects only a box that is connected to the reporting worker.
             return replace(report, silent_seconds=_clamp_number(report.silent_seconds))
+        case link.BoxSent(Evaluation() as evaluation):
+            check_evaluations(evaluation)
+            return report
         case link.BoxSent(message):
             check_leases(message.lease)
             return report
@@ -98,7 +114,7 @@ def _filter_report(
             check_leases(*report.leases)
             return report
         case link.EvaluationsPooled():
-            check_leases(*(evaluation.lease for evaluation in report.evaluations))
+            check_evaluations(*report.evaluations)
             return report
         case link.EvaluationHeld(lease_id):
             check_leases(lease_id)

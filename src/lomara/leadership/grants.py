@@ -11,6 +11,7 @@ from lomara.core.blobs import get_blob
 from lomara.core.compatibility import (
     accepts_base_scalars,
     accepts_exact_statistics,
+    accepts_fractional_counts,
     accepts_slice_scales,
     has_own_head_rules,
 )
@@ -158,6 +159,7 @@ def _create_terms(state: ClusterState, lease: Lease) -> LeaseTerms:
         has_exact_statistics=accepts_exact_statistics(state),
         has_slice_scales=accepts_slice_scales(state) and spec.encoding in ("int8", "quantized"),
         is_dithered=lease.is_native_forced,
+        accepts_fractional_counts=accepts_fractional_counts(state),
     )
 
 

@@ -4,6 +4,7 @@ import math
 
 from msgspec.structs import replace
 
+from lomara.core.compatibility import accepts_fractional_counts
 from lomara.core.state import ClusterState, Worker
 from lomara.protocol.link import MIN_PEER_TIMEOUT_SECONDS, Directory
 from lomara.protocol.timing import TimingConfig
@@ -118,4 +119,5 @@ def create_directory(
         gateway_sites=state.gateway_sites.copy(),
         cell=state.cell,
         site_cells=state.site_cells,
+        accepts_fractional_counts=accepts_fractional_counts(state),
     )

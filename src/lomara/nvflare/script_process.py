@@ -2,7 +2,6 @@
 
 import contextlib
 import copy
-import logging
 import math
 import os
 import pickle
@@ -12,6 +11,7 @@ import sys
 import traceback
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
+from fractions import Fraction
 from numbers import Real
 from typing import IO, Any
 
@@ -32,8 +32,6 @@ from lomara.protocol.errors import LomaraError
 from lomara.protocol.tensors import Array
 from lomara.protocol.tensors.arrays import convert_tensors
 from lomara.trainer import Model, Tensors
-
-logger = logging.getLogger(__name__)
 
 TRAIN_TASK, EVALUATION_TASK = "train", "validate"
 # For the threads and the exit handlers that a script leaves, such as a writer of checkpoints.
@@ -58,7 +56,7 @@ class ScriptRequest:
 class ScriptResult:
     params: dict[str, Array]
     is_difference: bool
-    sample_count: int
+    sample_count: int | Fraction
     scalars: dict[str, float] | None  # None: the FLModel has no metrics.
 
 
@@ -178,17 +176,15 @@ def _convert_params(params: Mapping[str, Any]) -> dict[str, Array]:
         raise WorkError("invalid_tensors") from error
 
 
-def _convert_step_count(value: Any) -> int:
-    """Return the weight that NVFlare's FedAvg gives a result, as the nearest positive integer."""
+def _convert_step_count(value: Any) -> int | Fraction:
+    """Return the weight that NVFlare's FedAvg gives a result."""
     try:
         weight = float(value)
     except (TypeError, ValueError, OverflowError):
         return 1
     if not (math.isfinite(weight) and weight > 0):
         return 1
-    if (sample_count := max(round(weight), 1)) != weight:
-        logger.warning("NUM_STEPS_CURRENT_ROUND=%s is rounded to %d", weight, sample_count)
-    return sample_count
+    return int(weight) if weight.is_integer() else Fraction(weight)
 
 
 def _select_scalars(metrics: object) -> dict[str, float] | None:

@@ -30,7 +30,9 @@ from lomara.protocol.values import (
     NonNegativeInt,
     PositiveFloat,
     PositiveInt,
+    PositiveSampleCount,
     TaskScalars,
+    has_fractional_count,
 )
 from lomara.protocol.work import WorkBounds
 
@@ -184,14 +186,18 @@ class Evaluation(Message, tag="evaluation", forbid_unknown_fields=True, omit_def
     """An evaluation lease's result: scalars on held-out data. Sent once, before the Release."""
 
     lease: LeaseId
-    sample_count: PositiveInt
+    sample_count: PositiveSampleCount
     scalars: TaskScalars
     member_sample_counts: MemberSampleCounts | None = None
     # Only for a grant with `arrays`, and then even if empty. In a gateway's min_sum_size mean, one
     # evaluation has an array's sum, and the others that it includes have no values.
     arrays: ArrayValues | None = None
 
-    def get_sample_count(self, task: str) -> int:
+    @property
+    def has_fractional_count(self) -> bool:
+        return has_fractional_count(self.sample_count, self.member_sample_counts)
+
+    def get_sample_count(self, task: str) -> float:
         return (self.member_sample_counts or {}).get(task, self.sample_count)
 
 
@@ -298,6 +304,7 @@ class Grant(Message, tag="grant"):
     # A `quantized` update may have scaled chunks, and an `int8` one bfloat16 tensors.
     has_slice_scales: bool = False
     is_dithered: bool = False  # A `native` update should hide the spacing of narrow floats.
+    accepts_fractional_counts: bool = False  # A sample count may be a positive float.
 
     @property
     def resources(self) -> Resources:

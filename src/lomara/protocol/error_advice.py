@@ -13,6 +13,7 @@ LOCAL_TENSORS_FORBIDDEN_ERROR = "local_tensors_forbidden"
 LOCAL_TENSORS_MISMATCH_ERROR = "local_tensors_mismatch"
 ARRAY_SHAPE_ERROR = "array_shape"
 ARRAY_VALUES_ERROR = "array_values"
+FRACTIONAL_COUNT_ERROR = "fractional_sample_count"
 # What a private task and an earlier release's agent report instead of TENSOR_ORDER_ERROR, and what
 # NumPy and PyTorch raise if a position that was taken from the keys has another shape.
 _UNSPECIFIC_ERRORS = ("trainer_failed", "LomaraError", "ValueError", "RuntimeError")
@@ -46,6 +47,8 @@ def list_error_advice(
         "declares; `lomara try` names it",
         ARRAY_VALUES_ERROR: "an array of `evaluate` has NaN, infinity or values that are no real "
         "numbers; omit missing values from its sums, as lomara.metrics does",
+        FRACTIONAL_COUNT_ERROR: "the sample count or NUM_STEPS_CURRENT_ROUND is a fraction, which "
+        "needs cluster version 5; finish the upgrade, or report an integer",
         "invalid_work_fraction": "the result's work_fraction is not a positive number; report the "
         "steps taken over the usual steps, or leave it None",
         "no_evaluation": "the trainer has no `evaluate`, or it returns no scalar that the task "

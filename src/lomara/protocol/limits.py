@@ -38,20 +38,21 @@ class UpdateLimits(Record):
     max_norm_ratio: float = DEFAULT_MAX_NORM_RATIO
     integer_change_per_sample: float = math.inf
 
-    def compute_integer_limit(self, sample_count: int) -> int:
+    def compute_integer_limit(self, sample_count: float) -> int:
         """Return the largest change of an integer in an update of sample_count samples."""
-        limit = self.integer_change_per_sample * max(sample_count, _MIN_INTEGER_SAMPLE_COUNT)
-        return int(min(limit, MAX_INTEGER_DELTA))
+        count = max(math.ceil(sample_count), _MIN_INTEGER_SAMPLE_COUNT)
+        return int(min(self.integer_change_per_sample * count, MAX_INTEGER_DELTA))
 
-    def compute_norm_limit(self, sample_count: int) -> float:
+    def compute_norm_limit(self, sample_count: float) -> float:
         """Return the largest norm with which an update of sample_count samples is accepted."""
-        allowance = compute_sample_allowance(sample_count, self.median_sample_count or sample_count)
+        count = math.ceil(sample_count)  # Like the counts of median_sample_count.
+        allowance = compute_sample_allowance(count, self.median_sample_count or count)
         return min(self.max_update_norm, max(self.relative_limit * allowance, self.min_limit))
 
-    def create_excess(self, norm: float, sample_count: int) -> NormExcess:
+    def create_excess(self, norm: float, sample_count: float) -> NormExcess:
         limit = self.compute_norm_limit(sample_count)
         key: LimitKey = "max_update_norm" if limit == self.max_update_norm else "max_norm_ratio"
-        return NormExcess(norm, sample_count, limit, key)
+        return NormExcess(norm, math.ceil(sample_count), limit, key)
 
 
 def compute_sample_allowance(sample_count: int, reference_count: int) -> float:

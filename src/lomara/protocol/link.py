@@ -115,11 +115,16 @@ class BoxSent(Tagged):
     message: Release | Evaluation | Resolve | Extend
 
 
+def _get_exact_count(sample_count: int, weight: float) -> float:
+    """max_sample_count is an integer, so only a fractional count gives a fractional weight."""
+    return weight if weight % 1 else sample_count
+
+
 class MemberWeight(Record, omit_defaults=True):
     """One member's part of a merged update."""
 
-    sample_count: int
-    weight: float  # min(sample_count, its own max_sample_count): the factor of its head's delta.
+    sample_count: int  # Rounded up.
+    weight: float  # min(exact count, its own max_sample_count): the factor of its head's delta.
     work_fraction: float | None = None  # With min_sum_size: the sum's mean by these weights.
 
 
@@ -127,8 +132,8 @@ class Update(Record):
     """One validated update inside a sum."""
 
     lease: str
-    sample_count: int
-    weight: float  # min(sample_count, max_sample_count): the factor of its delta in the sum.
+    sample_count: int  # Rounded up.
+    weight: float  # min(exact count, max_sample_count): the factor of its delta in the sum.
     norm: float
     scalars: dict[str, dict[str, float]]
     affinity: list[list[float]] | None = None  # [recipient][source], in member order.
@@ -141,8 +146,15 @@ class Update(Record):
         return {task: item.weight for task, item in self.members.items()} if self.members else None
 
     @property
-    def member_sample_counts(self) -> dict[str, int] | None:
-        return {task: x.sample_count for task, x in self.members.items()} if self.members else None
+    def exact_sample_count(self) -> float:
+        """The count that gives `weight`, with its fraction unless max_sample_count caps it."""
+        return _get_exact_count(self.sample_count, self.weight)
+
+    @property
+    def member_sample_counts(self) -> dict[str, float] | None:
+        """Like exact_sample_count."""
+        members = (self.members or {}).items()
+        return {task: _get_exact_count(x.sample_count, x.weight) for task, x in members} or None
 
     @property
     def member_work_fractions(self) -> dict[str, float]:
@@ -365,6 +377,7 @@ class Directory(Tagged):
     zones: dict[str, str] = field(default_factory=dict)  # By node name.
     cell: int = 0  # It serves only the sites that site_cells gives it. An unlisted one has 0.
     site_cells: dict[str, int] = field(default_factory=dict)
+    accepts_fractional_counts: bool = False  # The leader can log an Evaluation that has one.
 
 
 class LeaseTerms(Record):
@@ -404,6 +417,7 @@ class LeaseTerms(Record):
     has_exact_statistics: bool = False  # Every worker accepts exact tensors in an `int8` update.
     has_slice_scales: bool = False  # As in Grant.
     is_dithered: bool = False  # As in Grant.
+    accepts_fractional_counts: bool = False  # As in Grant.
 
 
 class LeaseOrder(Record):

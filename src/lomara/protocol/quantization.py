@@ -43,24 +43,24 @@ class Quantization(Struct, frozen=True):
     min_bits_per_parameter: float = 0.0
     is_clipped: bool = False  # A private task's norm limit applies to the decoded update.
 
-    def compute_bits(self, sample_count: int) -> float:
+    def compute_bits(self, sample_count: float) -> float:
         """Return the rate of an update of sample_count samples."""
         rate = scale_rate(self.bits_per_parameter, self._compute_weight_ratio(sample_count))
         return max(rate, self.min_bits_per_parameter)
 
-    def compute_sum_bits(self, sample_counts: Iterable[int]) -> float:
+    def compute_sum_bits(self, sample_counts: Iterable[float]) -> float:
         """Return the rate at which a sum has the noise that its updates would have separately."""
         return scale_rate(
             self.bits_per_parameter, sum(map(self._compute_weight_ratio, sample_counts))
         )
 
-    def _compute_weight_ratio(self, sample_count: int) -> float:
+    def _compute_weight_ratio(self, sample_count: float) -> float:
         if not self.mean_weight:
             return 1.0
         ratio = min(sample_count, self.max_weight) / self.mean_weight
         return min(max(ratio, MIN_WEIGHT_RATIO), MAX_WEIGHT_RATIO)
 
-    def compute_noise_factor(self, sample_count: int) -> float:
+    def compute_noise_factor(self, sample_count: float) -> float:
         """Return the largest ratio of an update's decoded norm to the norm that it declares."""
         return 1.0 if self.is_clipped else compute_noise_factor(self.compute_bits(sample_count))
 

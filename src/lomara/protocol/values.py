@@ -16,6 +16,7 @@ BYTES_PER_MEGABIT = 125_000
 MAX_SCALAR_MAGNITUDE = 1e30
 # The error_type of a lease that ran out of time because it waited for its trainer's import.
 SLOW_IMPORT_ERROR = "slow_import"
+FRACTIONAL_COUNT_MESSAGE = "a sample count is a float; expected an integer until cluster version 5"
 # Among an update's scalars, it says that they measure the base version and not the trained model.
 BASE_SCALARS_MARKER = "lomara.base_scalars"
 
@@ -25,12 +26,15 @@ NonNegativeFloat = Annotated[float, Meta(ge=0, le=1e15)]
 FiniteFloat = Annotated[float, Meta(ge=-MAX_SCALAR_MAGNITUDE, le=MAX_SCALAR_MAGNITUDE)]
 PositiveInt = Annotated[int, Meta(ge=1, le=10**15)]
 NonNegativeInt = Annotated[int, Meta(ge=0, le=10**15)]
+# A float only for a lease whose grant has accepts_fractional_counts.
+SampleCount = NonNegativeInt | PositiveFloat
+PositiveSampleCount = PositiveInt | PositiveFloat
 # A task's 30 scalars, the two standard ones and BASE_SCALARS_MARKER.
 Scalars = Annotated[dict[Name, FiniteFloat], Meta(max_length=33)]
 # Scalars by task name. A merged lease reports one entry per member task.
 TaskScalars = Annotated[dict[Name, Scalars], Meta(max_length=64)]
 # By task name, for the members of a merged lease that have fewer samples than its sample_count.
-MemberSampleCounts = Annotated[dict[Name, NonNegativeInt], Meta(max_length=64)]
+MemberSampleCounts = Annotated[dict[Name, SampleCount], Meta(max_length=64)]
 Affinity = Annotated[list[Annotated[list[FiniteFloat], Meta(max_length=64)]], Meta(max_length=64)]
 
 
@@ -59,6 +63,11 @@ class FrozenBlob(Record):
 
     blob: Blob
     sha256: str
+
+
+def has_fractional_count(sample_count: float, member_counts: MemberSampleCounts | None) -> bool:
+    """Return whether any count is a float, which release 0.5.0 cannot decode even if it is 1.0."""
+    return any(type(x) is float for x in (sample_count, *(member_counts or {}).values()))
 
 
 def get_non_finite_marker(name: str) -> str:

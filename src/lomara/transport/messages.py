@@ -24,6 +24,8 @@ from lomara.protocol.values import (
     NonNegativeInt,
     PositiveFloat,
     PositiveInt,
+    PositiveSampleCount,
+    SampleCount,
     TaskScalars,
 )
 
@@ -59,7 +61,7 @@ class Upload(Request, tag="upload", omit_defaults=True):
     ticket: str
     size: PositiveInt
     digest: Digest
-    sample_count: NonNegativeInt
+    sample_count: SampleCount
     scalars: TaskScalars = {}
     affinity: Affinity | None = None  # [recipient][source], in member order.
     # The request ends with Received, and the answer comes on this worker's control connection.
@@ -92,7 +94,7 @@ class SumMember(Struct, forbid_unknown_fields=True, omit_defaults=True, gc=False
     """What a gateway declares about one update of its sum."""
 
     ticket: str
-    sample_count: PositiveInt
+    sample_count: PositiveSampleCount
     norm: NonNegativeFloat
     scalars: TaskScalars
     affinity: Affinity | None

@@ -188,6 +188,7 @@ class Trial:
             buffer_tensors=model.optimizer.buffer_tensors,
             has_exact_statistics=True,
             has_slice_scales=True,
+            accepts_fractional_counts=True,
             privacy=spec.privacy,
             tensor_orders=list_tensor_orders([spec]),
             quantization=model.quantization if train else None,

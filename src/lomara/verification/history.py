@@ -125,7 +125,7 @@ class LeaseResume(Line, tag="lease_resume"):
 class LeaseEnd(Line, tag="lease_end", omit_defaults=True):
     lease: str
     outcome: Outcome
-    sample_count: int | None = None  # Of the uploaded update.
+    sample_count: int | float | None = None  # Of the uploaded update.
     sketch: dict[str, list[float]] | None = None  # By task: a linear digest of the update.
     # On a box that borrows uplink: (time, Mbps) for each change of the upload's rate limit.
     # A last rate of 0 ends the upload.

@@ -39,7 +39,7 @@ def _compare_weights(run: Run, version: VersionPublished) -> str | None:
     """Derive each weight, and their divisor, from the sample counts and base versions."""
     if not version.weights:
         return None
-    outliers, expected_total = set(version.outliers), 0
+    outliers, expected_total = set(version.outliers), 0.0
     outlier_fractions = {}
     for lease_id, weight in zip(version.leases, version.weights, strict=False):
         lease = run.leases.get(lease_id)
@@ -55,7 +55,7 @@ def _compare_weights(run: Run, version: VersionPublished) -> str | None:
         expected_total += lease.sample_count
     total = version.total_weight
     if total is not None and not math.isclose(total, expected_total, rel_tol=_WEIGHT_TOLERANCE):
-        return f"it has total_weight {total:g} for {expected_total} samples"
+        return f"it has total_weight {total:g} for {expected_total:.15g} samples"
     return find_outlier_mismatch(run, version, outlier_fractions)
 
 

@@ -35,7 +35,7 @@ class LeaseRecord(Struct, gc=False):
     end_time: float = math.inf
     outcome: Outcome | None = None
     ack_time: float | None = None
-    sample_count: int | None = None
+    sample_count: float | None = None
     packed_sketch: bytes | None = None  # It takes a fifth of the memory of the objects.
     # (time, uplink_mbps) of each later slice, which is 0 for a suspension.
     changes: list[tuple[float, float]] | None = None

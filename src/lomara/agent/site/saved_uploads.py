@@ -19,6 +19,7 @@ from lomara.agent.work import (
 )
 from lomara.protocol.box import Grant
 from lomara.protocol.tensors import compute_digest
+from lomara.protocol.values import MemberSampleCounts, SampleCount
 from lomara.runtime.files import map_file
 
 logger = logging.getLogger(__name__)
@@ -34,10 +35,10 @@ class _SavedUpload(msgspec.Struct):
     start_wall_time: float
     deadline_wall_time: float
     digest: str
-    sample_count: int
+    sample_count: SampleCount
     scalars: ScalarsByTask
     affinity: list[list[float]] | None
-    member_sample_counts: dict[str, int] | None
+    member_sample_counts: MemberSampleCounts | None
     member_error_type: str | None
     work_fraction: float | None = None
     is_work_fixed: bool = False

@@ -43,6 +43,7 @@ from lomara.agent.work import (
 )
 from lomara.protocol.box import Grant
 from lomara.protocol.clock import ClusterClock
+from lomara.protocol.error_advice import FRACTIONAL_COUNT_ERROR
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.tasks import RESIDUAL_ENCODINGS
 from lomara.protocol.tensors import (
@@ -55,7 +56,13 @@ from lomara.protocol.tensors.clipping import clip_update, iterate_clipped_parts
 from lomara.protocol.tensors.normalization import list_statistic_names
 from lomara.protocol.tensors.quantized import read_chunks
 from lomara.protocol.uplink import MIN_UPDATE_FRACTIONS
-from lomara.protocol.values import BASE_SCALARS_MARKER, BYTES_PER_MEGABIT, SLOW_IMPORT_ERROR
+from lomara.protocol.values import (
+    BASE_SCALARS_MARKER,
+    BYTES_PER_MEGABIT,
+    FRACTIONAL_COUNT_MESSAGE,
+    SLOW_IMPORT_ERROR,
+    has_fractional_count,
+)
 from lomara.runtime.files import map_file, map_new_file, write_file_atomically
 
 logger = logging.getLogger(__name__)
@@ -266,7 +273,17 @@ class TrainerWork:
         return HeldOutMetrics(summary.sample_count, scalars, counts, arrays)
 
     async def _run_trainer(self, train: bool) -> WorkReply:
-        return await self._run_step(self.process.execute_request(self._create_request(train)))
+        reply = await self._run_step(self.process.execute_request(self._create_request(train)))
+        grant, summary = self._grant, reply.update if train else reply.evaluation
+        if (
+            summary is not None
+            and has_fractional_count(summary.sample_count, summary.member_sample_counts)
+            and not grant.accepts_fractional_counts
+            and not (train and grant.privacy)  # A private update always has the count 1.
+        ):
+            logger.warning(FRACTIONAL_COUNT_MESSAGE, extra={"lease": grant.lease})
+            raise WorkError(FRACTIONAL_COUNT_ERROR)
+        return reply
 
     async def _run_step(self, step: Awaitable[_Result]) -> _Result:
         try:
@@ -410,7 +427,7 @@ class TrainerWork:
 
     def _select_sample_counts(
         self, summary: UpdateSummary | EvaluationSummary
-    ) -> dict[str, int] | None:
+    ) -> dict[str, float] | None:
         """Return the members' counts below sample_count, if the cluster accepts them."""
         tasks, counts = self._grant.member_scalars or (), summary.member_sample_counts
         largest = summary.sample_count

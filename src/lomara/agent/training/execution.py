@@ -9,6 +9,7 @@ import re
 import statistics
 import sys
 from collections.abc import Callable, Mapping
+from fractions import Fraction
 from pathlib import Path
 from typing import TypeVar
 
@@ -50,7 +51,7 @@ from lomara.protocol.tensors import (
 from lomara.protocol.tensors.frozen import select_names
 from lomara.protocol.tensors.normalization import is_statistic
 from lomara.protocol.tensors.positions import TensorOrderError, check_returned_arrays
-from lomara.protocol.values import MAX_SCALAR_MAGNITUDE, NonNegativeInt, get_non_finite_marker
+from lomara.protocol.values import MAX_SCALAR_MAGNITUDE, SampleCount, get_non_finite_marker
 from lomara.runtime.files import map_file
 from lomara.trainer import (
     EvaluationResult,
@@ -146,12 +147,14 @@ class Execution:
         stored, naming = self._load_stored_tensors(task), self._namings[task]
         return convert_trained_model(trained, stored, naming, self._frozen)
 
-    def _run_members(self, run_member: Callable[[TaskContext], int]) -> dict[str, int]:
+    def _run_members(
+        self, run_member: Callable[[TaskContext], int | Fraction]
+    ) -> dict[str, int | Fraction]:
         """Return the sample counts from run_member. A member that fails has no samples.
 
         The first failure is raised if no member has any.
         """
-        counts = dict.fromkeys(self._contexts, 0)
+        counts: dict[str, int | Fraction] = dict.fromkeys(self._contexts, 0)
         for task, context in self._contexts.items():
             try:
                 counts[task] = run_member(context)
@@ -171,16 +174,16 @@ class Execution:
         scalars: dict[str, Scalars] = {}
         arrays: ArrayValues = {}
 
-        def evaluate_member(context: TaskContext) -> int:
+        def evaluate_member(context: TaskContext) -> int | Fraction:
             if (result := evaluate(self._load_models()[context.task], context)) is None:
                 return 0
-            count = _convert_count(_require_type(result, EvaluationResult).sample_count)
+            count = _check_count(_require_type(result, EvaluationResult).sample_count)
             scalars[context.task] = self._copy_scalars(context.task, result)
             if count:
                 arrays.update(convert_arrays(result.arrays, self._request.array_shapes))
             return count
 
-        counts = self._run_members(evaluate_member)
+        counts = {x: _encode_count(y) for x, y in self._run_members(evaluate_member).items()}
         if not scalars:
             return None
         return EvaluationSummary(
@@ -205,14 +208,14 @@ class Execution:
         scalars: dict[str, Scalars] = {}
         work_fraction = self._request.work_fraction / len(self._contexts)
 
-        def train_member(context: TaskContext) -> int:
+        def train_member(context: TaskContext) -> int | Fraction:
             task, context = context.task, dataclasses.replace(context, work_fraction=work_fraction)
             base = self._load_models()[task]
             received = {} if base.is_ordered else dict(base.items())
             meter = self._create_meter(len(self._contexts))
             with watch_optimizers(base) as check_parameter_sources:
                 trained = self._trainer.train(base, attach_meter(context, meter))
-            count = _convert_count(_require_type(trained, TrainResult).sample_count)
+            count = _check_count(_require_type(trained, TrainResult).sample_count)
             if is_merged and count == 0:  # Its tensors may not be finite.
                 return 0
             model = self._convert_model(task, trained.model)
@@ -253,7 +256,7 @@ class Execution:
         return select_member_tensors(view_tensors(self._base), member, members)
 
     def _average_trunks(
-        self, models: dict[str, dict[str, Array]], counts: Mapping[str, int]
+        self, models: dict[str, dict[str, Array]], counts: Mapping[str, int | Fraction]
     ) -> list[list[float]]:
         """Give each model the mean trunk of those with samples; return their deltas' cosines."""
         base = view_tensors(self._base)
@@ -283,7 +286,7 @@ class Execution:
     def _save_update(self, result: MergedResult) -> UpdateSummary:
         request = self._request
         counts = {
-            task: operator.index(result.member_sample_counts.get(task, result.sample_count))
+            task: _encode_count(result.member_sample_counts.get(task, result.sample_count))
             for task in self._contexts
         }
         models = [self._convert_model(task, result.models[task]) for task in self._contexts]
@@ -335,12 +338,19 @@ def get_error_type(error: BaseException) -> str:
     return re.sub(r"[^A-Za-z0-9_]", "", name).lstrip("_")[:64] or "Exception"
 
 
-def _convert_count(sample_count: int) -> int:
+def _encode_count(sample_count: int | Fraction) -> float:
+    """Return an int, unless sample_count has a fractional part."""
+    if isinstance(sample_count, Fraction):
+        return int(sample_count) if sample_count.denominator == 1 else float(sample_count)
+    return operator.index(sample_count)
+
+
+def _check_count(sample_count: int | Fraction) -> int | Fraction:
     try:
-        count: int = msgspec.convert(operator.index(sample_count), NonNegativeInt)
+        msgspec.convert(_encode_count(sample_count), SampleCount)
     except msgspec.ValidationError as error:
         raise WorkError("invalid_result") from error
-    return count
+    return sample_count if isinstance(sample_count, Fraction) else operator.index(sample_count)
 
 
 def _average_integers(base: Array, tensors: list[Array]) -> Array:

@@ -11,8 +11,8 @@ from lomara.protocol.values import (
     Digest,
     MemberSampleCounts,
     Name,
-    NonNegativeInt,
     PositiveFloat,
+    SampleCount,
     TaskScalars,
 )
 from lomara.protocol.work import WorkBounds
@@ -57,7 +57,7 @@ class WorkRequest(Struct, kw_only=True):
 
 class UpdateSummary(Struct):
     digest: Digest
-    sample_count: NonNegativeInt
+    sample_count: SampleCount
     scalars: TaskScalars
     affinity: Affinity | None
     member_sample_counts: MemberSampleCounts = {}
@@ -67,7 +67,7 @@ class UpdateSummary(Struct):
 
 
 class EvaluationSummary(Struct):
-    sample_count: NonNegativeInt
+    sample_count: SampleCount
     scalars: TaskScalars
     member_sample_counts: MemberSampleCounts = {}
     arrays: ArrayValues = {}

@@ -32,7 +32,7 @@ def write_update(
     request: WorkRequest,
     base: Buffer,
     trained: Mapping[str, Array],
-    sample_count: int,
+    sample_count: float,
     work_fraction: float = 1.0,
 ) -> str:
     """Return the digest of the update."""

@@ -1,5 +1,6 @@
 """Sums of the arrays that evaluations report."""
 
+import math
 from collections.abc import Iterable, Sequence
 
 import numpy as np
@@ -32,7 +33,9 @@ def create_sums(spec: TaskSpec, evaluations: Sequence[Evaluation]) -> dict[str, 
     for evaluation in evaluations:
         for name, values in select_declared_arrays(evaluation.arrays, spec.arrays).items():
             counts = [
-                x.get_sample_count(spec.name) for x in evaluations if name in (x.arrays or ())
+                math.ceil(x.get_sample_count(spec.name))
+                for x in evaluations
+                if name in (x.arrays or ())
             ]
             sums[name] = _create_sum(np.array(values, np.float64), len(counts), sum(counts))
     return sums

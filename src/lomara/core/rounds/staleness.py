@@ -1,5 +1,7 @@
 """The discount of stale updates."""
 
+import math
+
 from msgspec.structs import replace
 
 from lomara.core.state import ManifestEntry, Round
@@ -12,9 +14,13 @@ def compute_discount(staleness: int) -> float:
     return float((1.0 + staleness) ** -STALENESS_EXPONENT)
 
 
-def compute_undiscounted_weight(entry: ManifestEntry) -> int:
-    """Return the entry's sample count, capped at the max_sample_count of its lease."""
-    return round(entry.weight / compute_discount(entry.staleness))
+def compute_undiscounted_weight(entry: ManifestEntry) -> float:
+    """Return the entry's sample count, capped at the max_sample_count of its lease.
+
+    An integer count has no rounding error, as in release 0.5.0.
+    """
+    weight = entry.weight / compute_discount(entry.staleness)
+    return round(weight) if math.isclose(weight, round(weight), rel_tol=1e-12) else weight
 
 
 def decrement_staleness(source: Round) -> None:
