@@ -17,7 +17,6 @@ and "Proof" that the journal shows two cases that no rule can tell apart, or a b
 | 4.11 | A late box has no partners | `core/test_min_sum_size.py::test_last_box_has_partners_after_a_slow_box_of_another_site_vanishes` | Proof |
 | 9.11 | Two survivors on 2 Gbit/s miss the share at full size, and etcd has short elections | None; `benchmarks/narrow_links.py` shows a scaled case | Yes |
 | 9.12 | With 300,000 boxes, one etcd election is unexplained, and five coordinators miss the share by 0.001 | None; it needs [separate machines](full-size-after.md) | Yes |
-| 12.14 | `trainer-log` prints a concurrent lease of another tenant | `agent/test_concurrent_lease_logs.py::test_log_of_a_failed_lease_omits_a_concurrent_lease` | No |
 | 13.15 | Short rounds drop a pooled site's updates | `deterministic/test_short_pooled_rounds.py::test_every_update_finds_partners` | Yes |
 | 16.14 | A small pooled sum shows its updates of integer tensors | `gateway/test_rounded_sums.py::test_sum_does_not_show_the_members_of_a_model_with_few_steps` | Proof |
 | 16.24 | Small slices get no finer step if 256 of them do not change | `aggregation/test_slice_scales.py::test_small_columns_keep_their_signal_among_inactive_ones` | Yes |
@@ -25,7 +24,6 @@ and "Proof" that the journal shows two cases that no rule can tell apart, or a b
 | 16.43 | A keyframe zeroes deviations that are scattered among weights | `aggregation/test_tensor_scales.py::test_keyframe_keeps_a_single_deviation_among_weights` | Proof |
 | 16.53 | The link budget yields to another program's traffic | `transport/test_link_budget.py::test_transfers_keep_a_part_of_a_link_that_another_program_fills` | Yes |
 | 7.89 | Rounds exceed `target_updates` | `scheduling/test_share.py::test_max_leases_keeps_rounds_near_target_updates` | Yes |
-| 7.122 | A hung dataset stops bundles | `agent/test_file_faults.py::test_bundle_trains_while_another_dataset_hangs` | On paper |
 | 7.133 | `target_updates` costs a share | `scheduling/test_early_seals.py::test_surplus_of_a_task_with_target_updates_yields_to_another_share` | Yes |
 | 7.291 | Changes of a task cost its share | `scheduling/test_aborts.py::test_changes_that_discard_little_of_the_fleets_time_are_repaid` | Yes |
 | 7.262 | `abort_seconds` costs versions or the share | `scheduling/test_aborts.py::test_box_without_suspension_waits_for_the_start_of_an_aborted_round`, `test_task_whose_leases_nearly_fill_abort_seconds_keeps_its_share` | Yes, for the share |

@@ -43,8 +43,6 @@ The testers, all models, had no time for these. None was repeated with a control
 - A gateway keeps old send times and cached models after a restore. Its copies of held updates from memory are not counted in its spool's budget.
 - The blob ports have no check of the cell, so a shifted `--base-port` may reach another cell's worker.
 - `--unset tensor_order` keeps the recorded order.
-- Frozen bfloat16 tensors that a trainer returns as float32 may be refused.
-- A box's files of local tensors have no checksum.
 - Nobody has examined the eviction of a gateway's held evaluations.
 - A follower repeats an action after 3 s, while the abandoned one stays queued at the leader.
 - `task compare` fetches each task's changes with their configs.
@@ -62,7 +60,6 @@ The testers, all models, had no time for these. None was repeated with a control
 - With gateways of one site at `min_sum_size` 8 and 2, the second would reject the site's `int8` updates.
 - A config change that reopens a finished task that only evaluates skips `check_active_count`.
 - The MLflow export and the dashboard lack the warning of 16.39. Another cell's result that is in flight during a change can be listed under the new config.
-- A resumed bundle keeps the prefix of a corrupt copy, which probably fails one lease.
 - A trainer that hangs on a keyframe never makes the task drop it.
 - A gateway's memory and files together may reach twice its spool's budget.
 - Workload files have no `target_updates`, so `bench workload` and `bench faults` never reach a round with one commit.
@@ -88,8 +85,9 @@ The testers, all models, had no time for these. None was repeated with a control
 - Reproduced and fixed: a profile of an untrusted authority gets advice, `rotate start` names its wait, and `cluster members` names a refused certificate.
 - Reproduced and fixed: `submit_tasks(zip(...))` (7.359), a restarted agent that did not wait for earlier receipts, and a [repeated upload that starved](inline-leases.md#a-repetition-that-starved).
 - Reproduced, but no promise covers them: a pulled `Model` cannot be pickled, though its `to_numpy()` can. A first enrolment without a quorum exits; its error names the cause, and needlessly advises a proxy.
-- Reproduced with real agents, and unchanged:
-  - A paused worker delayed a task that needs all four boxes by 23 to 28 s, in 6 of 6 pauses. A box noticed after up to 17 s, by its heartbeat, then asked that worker for 5 s, and waited 3 s to repeat its update. A shorter heartbeat would make an overloaded worker's boxes reconnect together.
+- Reproduced and changed: a paused worker's delay (13.15), and local tensors without a checksum (16.62).
+- Refuted: frozen bfloat16 tensors that a trainer returns as float16, float32 or float64 pass the check that they are unchanged.
+- No wrong result, by reading: a resumed bundle with a corrupt prefix fails its SHA-256 before it is stored. That costs one lease, and the next downloads it whole.
 - Not reproduced: a coordinator that did not vote within 90 s of `cluster replace` and `cluster add`. In 36 replacements on a loaded machine, some during a demotion, it voted within 4.4 s. Once, another process took an added node's default ports before its start. The same race can stop another test's replacement, so the test now reserves them.
 - Documented in `docs/deployment.md`, and not run: a task cannot continue from a backup that lacks its latest model.
 - With a leader and its standby both paused, a passive follower loaded only after `max_failover_seconds`, and no version appeared for 25 s. A paused process still listens, so its report stays valid.

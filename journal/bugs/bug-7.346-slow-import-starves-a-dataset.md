@@ -13,3 +13,4 @@
 - **Test:** `tests/scheduling/test_slow_imports.py`, and `tests/agent/test_import_starvation.py`. The latter's expected failure was replaced: it gave the pool leases of no duration, which only waiting or sharing a process could pass.
 - **Follow-up, by a model that did not write the fix:** On a real box behind a gateway, with a 15 s import and no `timings`, two tasks, and three with suspension, all published before and after a failover and a cancellation. The nodes and gateway of 92ef98a accept and count `slow_import`, and the second task starves there, so the upgrade order in CHANGELOG.md matters. No timing left the box. The error tells the cluster, which sees each lease's duration anyway, that the lease waited for an import; docs/hospital.md now says so. The fix caused 7.373.
 - **Review of the tests:** Eight scheduler cases fail without `record_slow_import`. They use a model of the pool, so no test joins the real pool and the scheduler. The replacement dropped the passing case of one dataset on the real pool, which is restored. The rule for private bundles had no test, and now has one.
+- **Third fix:** When a lease would evict an idle process whose import took 5 s or more, and which itself replaced an evicted one, that process is exempt from the limit while memory is spare and it has no open GPU. Imports take that memory first. Two datasets on one process then import twice each, instead of at every change: `test_alternating_datasets_stop_repeating_a_slow_import_while_memory_is_spare`. Without spare memory nothing changes. The scheduler's model of the pool lacks this rule, so it covers that case. Retaining at the first eviction was rejected, because a dataset that is used once would hold the memory too.

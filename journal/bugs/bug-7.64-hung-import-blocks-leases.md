@@ -20,3 +20,7 @@
   260 MB case was a strict xfail, and passes with 2 GB available.
 - **Limit:** Without that memory a lease can wait for the time slice. A hung import cannot be told from a slow one, which
   needs its memory for its whole duration. With the first fix alone, the task got 29 versions in those 50 s (one run).
+- **Fourth fix:** The agent can kill an exempt import at any poll, so its size matters less than the memory that is left. It is
+  also exempt while 1 GB for each compute unit, and at least 4 GB, stays available. The limit above remains only below that,
+  over 8 GB, or with an open GPU. `test_large_hung_check_is_exempt_until_the_headroom_is_used` has mocked sizes, and no real
+  import of gigabytes was run. A lease that allocates the whole headroom within 0.25 s can meet the import's memory.

@@ -3,6 +3,7 @@
 import asyncio
 import socket
 from collections.abc import AsyncIterator
+from unittest import mock
 
 import pytest
 from support.echo_box import CAPACITY, EchoHost, expect_release
@@ -18,6 +19,7 @@ from lomara.protocol.box import (
     Resolve,
     Revoke,
 )
+from lomara.transport.box_client import BoxTransferClient, CompletedUpload
 
 
 @pytest.fixture
@@ -243,3 +245,26 @@ async def test_silent_worker_is_abandoned(worker, host, monkeypatch):
     await worker.welcome_box()
 
     assert (await worker.receive_message(Hello)).box == "box"
+
+
+async def test_heartbeats_follow_probe_seconds_and_keep_their_timeout(worker, host, monkeypatch):
+    monkeypatch.setattr(control, "_MIN_SILENCE_SECONDS", 0)
+    worker.heartbeat_seconds, worker.probe_seconds, worker.echoes_heartbeats = 3600.0, 0.01, False
+    worker.drop_control_connection()
+    await worker.welcome_box()
+
+    await wait_until(lambda: worker.heartbeat_count > 20)
+
+    await worker.send_grant("box:1")
+    await host.wait_for_work()
+
+
+async def test_update_is_repeated_without_a_query_after_a_heartbeat_timeout():
+    client, pool = BoxTransferClient(None), mock.AsyncMock()
+    client.set_home_worker("silent:1", None)
+    answer = client._control_answers["box:1"] = asyncio.get_running_loop().create_future()
+
+    client.record_silent_home_worker()
+
+    assert await CompletedUpload(pool, "silent:1", "ticket", answer).wait_for_answer() is None
+    pool.send_request.assert_not_called()

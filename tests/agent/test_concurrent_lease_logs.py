@@ -22,7 +22,6 @@ def train(model, context):
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="12.14")
 async def test_log_of_a_failed_lease_omits_a_concurrent_lease(worker, tmp_path, capsys):
     path = install_trainer(tmp_path, SOURCE)
     async with run_site(worker, path):

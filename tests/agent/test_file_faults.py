@@ -11,6 +11,7 @@ from unittest import mock
 
 import numpy as np
 import pytest
+from support.hung_paths import hang_path
 from support.scripted_trainers import TRAINER, install_trainer
 from support.scripted_worker import wait_until
 from support.sites import compute_source_digest, get_delta, open_checked_site, run_lease, run_site
@@ -81,48 +82,32 @@ async def test_clipped_update_leaves_no_residual(worker, tmp_path, state_directo
     assert get_delta(worker, "box:2")["weight"][0] == 0.25
 
 
-@contextlib.asynccontextmanager
-async def run_site_with_hung_dataset(worker, directory, monkeypatch):
-    is_hung, is_released, resolve_path = threading.Event(), threading.Event(), os.path.realpath
-
-    def resolve_hung_path(path, **options):
-        if path == str(directory / "archive"):
-            is_hung.set()
-            assert threading.current_thread() is not loop_thread
-            is_released.wait()
-        return resolve_path(path, **options)
-
-    loop_thread = threading.current_thread()
-    path = install_trainer(directory, bundles={}, datasets={"data": {}, "x": {"path": "archive"}})
-    async with run_site(worker, path):
-        monkeypatch.setattr(os.path, "realpath", resolve_hung_path)
-        try:
-            yield is_hung, is_released
-        finally:
-            is_released.set()
-
-
 @NEEDS_SANDBOX
 @pytest.mark.usefixtures("state_directory")
 async def test_hung_dataset_does_not_block_the_agent(worker, tmp_path, monkeypatch):
-    async with run_site_with_hung_dataset(worker, tmp_path, monkeypatch) as (is_hung, is_released):
-        await worker.send_grant("box:1", trainer=BUNDLE)
-        await wait_until(is_hung.is_set)
-        release = await run_lease(worker, "box:2")
-        assert (release.lease, release.outcome) == ("box:2", "uploaded")
-        await worker.send_message(Revoke("box:1"))
-        assert (await worker.receive_message(Release)).outcome == "revoked"
-        is_released.set()
-        assert (await run_lease(worker, "box:3", trainer=BUNDLE)).outcome == "uploaded"
+    datasets = {"data": {}, "x": {"path": "archive"}}
+    (tmp_path / "archive").mkdir()
+    async with run_site(worker, install_trainer(tmp_path, bundles={}, datasets=datasets)):
+        with hang_path(monkeypatch, tmp_path / "archive", ["stat", "lstat"]) as thread_names:
+            await worker.send_grant("box:1", trainer=BUNDLE, dataset="x")
+            await wait_until(lambda: any("ThreadPoolExecutor" in x for x in thread_names))
+            for lease, trainer in (("box:2", "trainer"), ("box:3", BUNDLE)):
+                release = await run_lease(worker, lease, trainer=trainer)
+                assert (release.lease, release.outcome) == (lease, "uploaded")
+            await worker.send_message(Revoke("box:1"))
+            assert (await worker.receive_message(Release)).outcome == "revoked"
+        release = await run_lease(worker, "box:4", trainer=BUNDLE, dataset="x")
+        assert release.outcome == "uploaded"
 
 
-@pytest.mark.slow
 @NEEDS_SANDBOX
 @pytest.mark.usefixtures("state_directory")
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="7.122")
 async def test_bundle_trains_while_another_dataset_hangs(worker, tmp_path, monkeypatch):
-    async with run_site_with_hung_dataset(worker, tmp_path, monkeypatch):
-        release = await run_lease(worker, "box:1", trainer=BUNDLE, timeout_seconds=3.0)
+    path = install_trainer(tmp_path, bundles={}, datasets={"data": {}, "x": {"path": "archive"}})
+    (tmp_path / "archive").mkdir()
+    async with run_site(worker, path):
+        with hang_path(monkeypatch, tmp_path / "archive"):
+            release = await run_lease(worker, "box:1", trainer=BUNDLE)
 
     assert release.outcome == "uploaded"
 

@@ -88,6 +88,37 @@ def test_values_advance_only_with_a_receipt(tmp_path, is_acknowledged, expected)
     assert read_input(tmp_path, "source") == expected
 
 
+@pytest.mark.parametrize("task", ["source", "later"])
+@pytest.mark.parametrize(
+    "damage",
+    [
+        lambda content: content[:-2] + bytes([content[-2] ^ 1]) + content[-1:],
+        lambda content: content.replace(b'"head"', b'"heae"'),
+        lambda content: content[:-1],
+        lambda content: b"",
+    ],
+    ids=["value", "name", "truncated", "empty"],
+)
+def test_damaged_values_fail_the_lease_and_are_kept(tmp_path, task, damage):
+    store_values(tmp_path, "source")
+    [path] = tmp_path.rglob("source@*")
+    path.write_bytes(damage(path.read_bytes()))
+
+    with pytest.raises(WorkError, match="local_tensors_corrupt"):
+        read_input(tmp_path, task)
+
+    assert path.exists()
+
+
+def test_values_without_a_digest_are_read(tmp_path):
+    store_values(tmp_path, "source")
+    [path] = tmp_path.rglob("source@*")
+    origin = '{"trainer":"trainer","dataset_digest":"","is_private":false,"format_version":1}'
+    path.write_bytes(serialize_tensors({"head": np.full(3, 7.0)}, {"lomara_origin": origin}))
+
+    assert read_input(tmp_path, "source") == 7
+
+
 def test_lease_without_a_receipt_keeps_no_copy_of_its_source(tmp_path):
     store_values(tmp_path, "source")
 

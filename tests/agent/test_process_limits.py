@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import dataclasses
 import os
 import signal
 import subprocess
@@ -19,6 +20,7 @@ from support.trainer_processes import ONE_SLOT, is_stopped, read_process_ids
 
 from lomara.agent.site.policy import TrainerPolicy
 from lomara.agent.site.pool import TrainerPool
+from lomara.agent.site.processes import ResourceUsage, TrainerProcess
 from lomara.agent.site.programs import Program
 from lomara.protocol.box import Release, Revoke, SetSlices
 from lomara.protocol.tasks import Member
@@ -452,3 +454,43 @@ async def test_first_import_continues_beside_another_lease(tmp_path, monkeypatch
         assert not other.is_alive
     finally:
         await pool.close()
+
+
+async def test_large_hung_check_is_exempt_until_the_headroom_is_used(tmp_path, monkeypatch):
+    monkeypatch.setattr(TrainerProcess, "measure_usage", lambda _: ResourceUsage(0, 3 * 10**9))
+    set_available_bytes(monkeypatch, 5 * 10**9)
+    program = create_program(tmp_path, "working")
+    async with run_blocked_check(tmp_path, monkeypatch) as (pool, _, check_id):
+        async with asyncio.timeout(60):  # The check's time slice is 600 s.
+            process = await pool.acquire_process(program, 1, frozenset())
+        assert not has_exited(check_id)
+
+        set_available_bytes(monkeypatch, 3 * 10**9)
+        await wait_until(lambda: has_exited(check_id))
+        pool.release_process(process)
+
+
+@pytest.mark.parametrize(("available_bytes", "expected_count"), [(10**10, 4), (0, 6)])
+async def test_alternating_datasets_stop_repeating_a_slow_import_while_memory_is_spare(
+    tmp_path, monkeypatch, available_bytes, expected_count
+):
+    monkeypatch.setattr("lomara.agent.site.pool._MIN_EXEMPT_CHECK_BYTES", 0)
+    set_available_bytes(monkeypatch, available_bytes)
+    install_trainer(tmp_path, "")
+    pool, processes = TrainerPool(tmp_path), set()  # Its limit is one process.
+    try:
+        for dataset in "ababab":
+            program = dataclasses.replace(
+                create_program(tmp_path, "main"), dataset_settings=dataset
+            )
+            processes.add(process := await pool.acquire_process(program, 1, frozenset()))
+            await process.wait_until_loaded()
+            process.request_count, process.load_seconds = 1, 15.0
+            pool.release_process(process)
+        assert len(processes) == expected_count
+
+        set_available_bytes(monkeypatch, 0)
+        await wait_until(lambda: sum(x.is_alive for x in processes) == 1)
+    finally:
+        await pool.close()
+        await asyncio.gather(*(x.stop() for x in processes))

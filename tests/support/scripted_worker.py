@@ -44,6 +44,8 @@ class ScriptedWorker:
         self.sent_byte_count = 0
         self.time_scale = 1.0
         self.heartbeat_seconds = 5.0
+        self.probe_seconds: float | None = None
+        self.heartbeat_count = 0
         self.echoes_heartbeats = True
         self.accepts_member_sample_counts = False
         self.upload_reply: str = "receipt"  # Or "disconnect" or "pending", after the body.
@@ -100,6 +102,7 @@ class ScriptedWorker:
             [*revoked], self.time_scale, self.heartbeat_seconds, self.bulk_address, addresses
         )
         welcome.accepts_member_sample_counts = self.accepts_member_sample_counts
+        welcome.probe_seconds = self.probe_seconds
         await self.send_message(welcome)
 
     async def welcome_box(self, revoked: tuple[str, ...] = ()) -> Hello:
@@ -152,7 +155,9 @@ class ScriptedWorker:
                 message = msgspec.json.decode(frame.data, type=BoxMessage)
                 if not isinstance(message, Heartbeat):
                     self._messages.put_nowait(message)
-                elif self.echoes_heartbeats:
+                    continue
+                self.heartbeat_count += 1
+                if self.echoes_heartbeats:
                     await socket.send_str(frame.data)
         finally:
             self.open_connection_count -= 1

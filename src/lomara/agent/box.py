@@ -11,7 +11,12 @@ from functools import partial
 from lomara.agent.answers import SumConfirmer, UnansweredUpdates
 from lomara.agent.capacity import exceeds_capacity, find_refusal
 from lomara.agent.connector import Connector, describe_error
-from lomara.agent.control import ControlConnection, InlineBody, encode_message
+from lomara.agent.control import (
+    SILENT_WORKER_MESSAGE,
+    ControlConnection,
+    InlineBody,
+    encode_message,
+)
 from lomara.agent.lease import Lease, LeaseContext
 from lomara.agent.pacing import Link
 from lomara.agent.queued import QueuedGrants
@@ -62,7 +67,7 @@ _STABLE_CONNECTION_SECONDS = 10.0
 _MAX_DISPLACEMENT_COUNT = 2
 _DISPLACEMENT_SECONDS = 60.0
 
-_ECHO_TIMEOUT_FRACTION = 0.8  # Of the interval between heartbeats.
+_ECHO_TIMEOUT_FRACTION = 0.8  # Of Welcome.heartbeat_seconds.
 _RECENT_LEASE_COUNT = 16
 
 
@@ -256,6 +261,8 @@ class Box:
             finally:
                 was_welcomed = self.connected.is_set()
                 self.connected.clear()
+                if reason.endswith(SILENT_WORKER_MESSAGE):
+                    self.transfers.record_silent_home_worker()
                 self.transfers.set_home_worker(None, None)
                 self._context.inline_bodies.fail_pending_bodies()
                 self.reconnect()
@@ -302,8 +309,10 @@ class Box:
             while not isinstance(welcome := await connection.receive_message(), Welcome):
                 pass
         clock = ClusterClock(welcome.time_scale)
-        interval_seconds = clock.to_real_seconds(welcome.heartbeat_seconds)
-        connection.start_heartbeats(interval_seconds, _ECHO_TIMEOUT_FRACTION * interval_seconds)
+        connection.start_heartbeats(
+            clock.to_real_seconds(welcome.probe_seconds or welcome.heartbeat_seconds),
+            _ECHO_TIMEOUT_FRACTION * clock.to_real_seconds(welcome.heartbeat_seconds),
+        )
         if welcome.is_multiplexed:
             is_inline = welcome.accepts_inline_uploads and INLINE_FEATURE in self.capacity.features
             self.transfers.set_home_worker(welcome.bulk_address, connection.multiplexer, is_inline)

@@ -15,6 +15,7 @@ from lomara.transport.inline import InlineDownload, decode_inline_message, is_in
 from lomara.transport.stream import SocketStream
 from lomara.transport.websocket import WebSocket
 
+SILENT_WORKER_MESSAGE = "the worker did not answer a heartbeat"
 _MIN_SILENCE_SECONDS = 3.0  # Real seconds, so that accelerated runs tolerate a busy worker.
 # A worker that has just answered late is slow, not dead. It gets this many times that delay, up to
 # this many real seconds, and one tick less with each prompt answer.
@@ -154,7 +155,7 @@ class ControlConnection:
         # Counting ticks instead of reading a clock keeps a pause of this process from being
         # mistaken for the worker's.
         if self._ticks_until_timeout == 0:
-            self.socket.abort("the worker did not answer a heartbeat")
+            self.socket.abort(SILENT_WORKER_MESSAGE)
             return
         self._ticks_until_heartbeat -= 1
         self._ticks_since_input += 1

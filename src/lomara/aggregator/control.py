@@ -13,6 +13,7 @@ from lomara.aggregator.heartbeats import (
     HEARTBEAT_CLUSTER_SECONDS,
     SCAN_INTERVAL_SECONDS,
     get_heartbeat_seconds,
+    get_probe_seconds,
     get_timeout_seconds,
 )
 from lomara.aggregator.inline_downloads import InlineRecipient, InlineSender
@@ -229,6 +230,7 @@ class ControlService:
         self._by_box[connection.box] = connection
         heartbeat_seconds = get_heartbeat_seconds(len(self._connections), context.cluster_clock)
         connection.timeout_seconds = get_timeout_seconds(heartbeat_seconds)
+        probe_seconds = get_probe_seconds(len(self._connections), heartbeat_seconds)
         connection.last_message_time = context.clock.get_time()
         addresses, cluster_time = self._control_addresses, context.link.get_cluster_time()
         connection.send(
@@ -244,6 +246,7 @@ class ControlService:
                 accepts_releases=True,
                 accepts_inline_uploads=True,
                 timeouts={key: time - cluster_time for key, time in order.deadlines.items()},
+                probe_seconds=context.cluster_clock.to_cluster_seconds(probe_seconds),
             )
         )
 

@@ -10,6 +10,15 @@ MIN_HEARTBEAT_SECONDS = 0.5
 MAX_HEARTBEATS_PER_SECOND = 2000
 MIN_DELAY_SECONDS = 1.0
 SILENCE_MARGIN_SECONDS = 0.5
+# A box with nothing to send notices a paused worker only by a heartbeat, so the boxes of a worker
+# with few of them send more than it needs. Real seconds.
+_MIN_PROBE_SECONDS = 2.0
+_PROBES_PER_SECOND = 25
+
+
+def get_probe_seconds(box_count: int, heartbeat_seconds: float) -> float:
+    """Return the real interval of heartbeats for a box that joins a worker as one of box_count."""
+    return min(max(_MIN_PROBE_SECONDS, box_count / _PROBES_PER_SECOND), heartbeat_seconds)
 
 
 def get_heartbeat_seconds(box_count: int, clock: ClusterClock) -> float:

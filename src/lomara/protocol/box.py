@@ -230,6 +230,7 @@ class Welcome(Message, tag="welcome"):
     accepts_inline_uploads: bool = False  # For bulk_address, on this connection.
     # By lease ID: what is left of Grant.timeout_seconds. Cluster time stands still in an outage.
     timeouts: dict[str, float] = {}
+    probe_seconds: float | None = None  # A shorter interval of heartbeats that the worker affords.
 
 
 class GrantedPatch(Struct, gc=False):

@@ -11,6 +11,7 @@ FROZEN_TENSOR_ERROR = "frozen_tensor_changed"
 NO_LOCAL_TENSORS_ERROR = "no_local_tensors"
 LOCAL_TENSORS_FORBIDDEN_ERROR = "local_tensors_forbidden"
 LOCAL_TENSORS_MISMATCH_ERROR = "local_tensors_mismatch"
+LOCAL_TENSORS_CORRUPT_ERROR = "local_tensors_corrupt"
 ARRAY_SHAPE_ERROR = "array_shape"
 ARRAY_VALUES_ERROR = "array_values"
 FRACTIONAL_COUNT_ERROR = "fractional_sample_count"
@@ -43,6 +44,8 @@ def list_error_advice(
         "code, with which the task of `state_from` trained; submit the task without that key",
         LOCAL_TENSORS_MISMATCH_ERROR: "the local tensors of the task of `state_from` have other "
         "names, shapes or dtypes than this task's",
+        LOCAL_TENSORS_CORRUPT_ERROR: "the box's file of local tensors is damaged; its site must "
+        "restore or delete the file that the agent's log names",
         ARRAY_SHAPE_ERROR: "an array of `evaluate` has another shape than the task's [arrays] "
         "declares; `lomara try` names it",
         ARRAY_VALUES_ERROR: "an array of `evaluate` has NaN, infinity or values that are no real "

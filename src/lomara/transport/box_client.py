@@ -48,8 +48,9 @@ _Result = TypeVar("_Result")
 AddressSource = Callable[[], Sequence[str]]
 # Called after each failed attempt, with the real seconds for which it had made no progress.
 FailureListener = Callable[[float], None]
-# None: the control connection will not bring the answer.
-_ControlAnswer = asyncio.Future[Receipt | Rejection | NoAnswer | None]
+# None: the control connection will not bring the answer. TimeoutError: its worker is silent.
+_ControlResult = Receipt | Rejection | NoAnswer | TimeoutError | None
+_ControlAnswer = asyncio.Future[_ControlResult]
 
 
 class UploadOrphanedError(Exception):
@@ -161,7 +162,7 @@ class CompletedUpload:
         else:
             answer = await asyncio.shield(self._source)
             self.is_discarded = isinstance(answer, NoAnswer) and answer.is_discarded
-            if self.is_discarded:
+            if self.is_discarded or isinstance(answer, TimeoutError):
                 return None
             if isinstance(answer, Receipt | Rejection):
                 return answer
@@ -227,7 +228,15 @@ class BoxTransferClient:
         for lease_id in list(self._control_answers):
             self.deliver_answer(lease_id, None)
 
-    def deliver_answer(self, lease_id: str, answer: Receipt | Rejection | NoAnswer | None) -> None:
+    def record_silent_home_worker(self) -> None:
+        """Its heartbeat has timed out, so no transfer and no query need wait for it again."""
+        if self._home_address is not None:
+            self._silent_workers.record_timeout(self._home_address)
+            self.interrupt_transfers(self._home_address)
+        for lease_id in list(self._control_answers):
+            self.deliver_answer(lease_id, TimeoutError())
+
+    def deliver_answer(self, lease_id: str, answer: _ControlResult) -> None:
         if future := self._control_answers.pop(lease_id, None):
             future.set_result(answer)
 

@@ -1,6 +1,7 @@
 """Which of a policy's datasets and trainers work now. A box offers only those."""
 
 import asyncio
+import contextlib
 import functools
 import logging
 import math
@@ -11,6 +12,7 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
+from lomara.agent.site.paths import UnknownPathError
 from lomara.agent.site.policy import BundlePolicy, DatasetPolicy, Policy, TrainerPolicy
 from lomara.agent.site.pool import TrainerPool
 from lomara.agent.site.programs import Program, Programs
@@ -168,13 +170,18 @@ class Availability:
 
     async def _find_error(self, name: str, entry: _Entry) -> str | None:
         if isinstance(entry, DatasetPolicy):
-            return entry.path and await call_in_thread(_find_path_error, entry.path)
+            return entry.path and await call_in_thread(self._check_dataset, entry.path)
         if isinstance(entry, BundlePolicy):
             return await self._programs.find_bundle_error(entry)
         async with self._imports:
             return await self._pool.find_load_error(
                 Program(name, entry, visible_devices=self._gpus)
             )
+
+    def _check_dataset(self, path: str) -> str | None:
+        with contextlib.suppress(UnknownPathError):
+            self._programs.path_resolver.resolve_path(path)  # Sandboxes hide it while it hangs.
+        return _find_path_error(path)
 
 
 def _find_path_error(path: str) -> str | None:

@@ -2,7 +2,6 @@
 
 import contextlib
 import logging
-import os
 import time
 from pathlib import Path
 
@@ -23,27 +22,31 @@ class LeaseFailure(msgspec.Struct):
     error_type: str
     wall_time: float
     log_path: str  # Of the trainer's whole log.
-    output: str  # Its end, from the start of the lease on.
+    output: str  # The end of the lease's own part.
     is_truncated: bool
 
 
 class LeaseLog:
-    """The part of a trainer's log that follows this object's creation."""
+    """The end of what one process wrote while it served a lease."""
 
     def __init__(self, log_path: Path) -> None:
         self._log_path = log_path
-        self._start_offset = 0
-        with contextlib.suppress(OSError):
-            self._start_offset = log_path.stat().st_size
+        self._output = bytearray()
+        self._is_truncated = False
+
+    def append_output(self, content: bytes) -> None:
+        self._output += content
+        self._is_truncated |= len(self._output) > MAX_OUTPUT_BYTES
+        del self._output[:-MAX_OUTPUT_BYTES]
 
     def save_failure(self, grant: Grant, error_type: str) -> None:
         """A full or failing disk loses the record, and changes nothing else."""
         directory = self._log_path.with_name(FAILURE_DIRECTORY_NAME)
         try:
-            output, is_truncated = self._read_output()
+            output = self._output.decode(errors="replace")
             tasks, path = [member.task for member in grant.members], str(self._log_path)
             failure = LeaseFailure(
-                grant.lease, tasks, error_type, time.time(), path, output, is_truncated
+                grant.lease, tasks, error_type, time.time(), path, output, self._is_truncated
             )
             directory.mkdir(mode=0o700, exist_ok=True)
             (directory / f"{time.time_ns()}.json").write_bytes(msgspec.json.encode(failure))
@@ -51,13 +54,6 @@ class LeaseLog:
                 old_path.unlink()
         except OSError as error:
             logger.warning("cannot save the log of a failed lease: %s", error)
-
-    def _read_output(self) -> tuple[str, bool]:
-        with self._log_path.open("rb") as file:
-            size = file.seek(0, os.SEEK_END)
-            start_offset = self._start_offset if self._start_offset <= size else 0  # Emptied.
-            offset = file.seek(max(start_offset, size - MAX_OUTPUT_BYTES))
-            return file.read(MAX_OUTPUT_BYTES).decode(errors="replace"), offset > start_offset
 
 
 def load_failures(log_directory: Path) -> list[LeaseFailure]:

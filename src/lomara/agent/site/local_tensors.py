@@ -3,6 +3,7 @@
 The agent keeps the files, and records their origin in their metadata, so no trainer can change it.
 """
 
+import logging
 import shutil
 from pathlib import Path
 from typing import Literal
@@ -14,12 +15,18 @@ from lomara.agent.site.storage import LeaseFiles
 from lomara.agent.training.messages import LOCAL_INPUT_FILE_NAME, LOCAL_OUTPUT_FILE_NAME
 from lomara.agent.work import WorkError
 from lomara.protocol.box import Grant
-from lomara.protocol.error_advice import LOCAL_TENSORS_FORBIDDEN_ERROR, NO_LOCAL_TENSORS_ERROR
+from lomara.protocol.error_advice import (
+    LOCAL_TENSORS_CORRUPT_ERROR,
+    LOCAL_TENSORS_FORBIDDEN_ERROR,
+    NO_LOCAL_TENSORS_ERROR,
+)
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.tasks import BUNDLE_PREFIX
 from lomara.protocol.tensors import compute_digest, parse_layout, serialize_tensors, view_tensors
 from lomara.protocol.values import Name
 from lomara.runtime.files import map_file, write_file_atomically
+
+logger = logging.getLogger(__name__)
 
 _ORIGIN_KEY = "lomara_origin"
 
@@ -29,6 +36,7 @@ class _Origin(msgspec.Struct):
     dataset_digest: str  # Of the dataset's path and options.
     is_private: bool
     format_version: Literal[1] = 1
+    digest: str | None = None  # Of the file without its metadata. Release 0.5.0 records none.
 
 
 class LocalTensorFiles:
@@ -75,15 +83,25 @@ class LocalTensorFiles:
 
     def stage_output(self) -> None:
         """Call once the lease's update has passed the box's checks."""
-        metadata = {_ORIGIN_KEY: msgspec.json.encode(self._origin).decode()}
         try:
             tensors = view_tensors(map_file(self._files.directory / LOCAL_OUTPUT_FILE_NAME))
         except (FileNotFoundError, LomaraError) as error:
             raise WorkError("invalid_tensors") from error
+        self._origin.digest = compute_digest(serialize_tensors(tensors))
+        metadata = {_ORIGIN_KEY: msgspec.json.encode(self._origin).decode()}
         self._files.staging_directory.mkdir(mode=0o700)
         path = self._files.staging_directory / self._path.name
         write_file_atomically(path, serialize_tensors(tensors, metadata), 0o600)
 
 
 def _read_origin(path: Path) -> _Origin:
-    return msgspec.json.decode(parse_layout(map_file(path)).metadata[_ORIGIN_KEY], type=_Origin)
+    """A damaged file is kept, because its values exist nowhere else."""
+    try:
+        content = map_file(path)
+        origin = msgspec.json.decode(parse_layout(content).metadata[_ORIGIN_KEY], type=_Origin)
+        if origin.digest not in (None, compute_digest(serialize_tensors(view_tensors(content)))):
+            raise ValueError(f"its tensors do not have the digest {origin.digest}")
+    except (LomaraError, KeyError, ValueError, msgspec.DecodeError) as error:
+        logger.error("%s is damaged (%r); restore it, or delete it to start anew", path, error)
+        raise WorkError(LOCAL_TENSORS_CORRUPT_ERROR) from error
+    return origin

@@ -14,6 +14,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Literal
 
+from lomara.agent.site.paths import ResolvedPath
 from lomara.protocol.tensors import compute_digest
 
 Access = Literal["hidden", "read", "write", "device"]
@@ -30,14 +31,20 @@ class FileSystem:
     file_ids: tuple[tuple[int, int], ...]
 
 
-def plan_file_system(paths: Iterable[tuple[str | Path, Access]], mask_root: Path) -> FileSystem:
+def plan_file_system(
+    paths: Iterable[tuple[str | Path | ResolvedPath, Access]], mask_root: Path
+) -> FileSystem:
     """Nothing is visible but `paths`. The innermost of nested ones applies, the last of equal ones.
 
-    mask_root is a hidden directory, for the top layers of overlays.
+    mask_root is a hidden directory, for the top layers of overlays. A ResolvedPath is hidden, and
+    is read only if a visible directory contains it.
     """
     planner = _Planner(mask_root)
     for path, access in paths:
-        planner.add_path(Path(path).absolute(), access)
+        if isinstance(path, ResolvedPath):
+            planner.hide_path(path)
+        else:
+            planner.add_path(Path(path).absolute(), access)
     return planner.create_file_system()
 
 
@@ -54,11 +61,15 @@ class _Planner:
         self._rebuilt_directories: list[Path] = []
         self._rebuilt_entry_count = 0
 
+    def hide_path(self, path: ResolvedPath) -> None:
+        self._accesses[path.real_path] = "hidden"
+        if path.link_path is not None:  # A file may replace the link.
+            self._accesses[path.link_path] = "hidden"
+
     def add_path(self, path: Path, access: Access) -> None:
         if access == "hidden":
-            self._accesses[Path(os.path.realpath(path))] = access
-            if os.path.islink(path):  # A file may replace the link.
-                self._accesses[_resolve_parent(path)] = access
+            link_path = _resolve_parent(path) if os.path.islink(path) else None
+            self.hide_path(ResolvedPath(Path(os.path.realpath(path)), link_path))
         elif os.path.exists(path):
             self._accesses[Path(os.path.realpath(path))] = access
             self._steps.update(_trace_path(path, self._traced_paths))

@@ -1,8 +1,10 @@
 """A box's trainer processes: how many exist, which of them run, and on which CPUs."""
 
 import asyncio
+import math
 import os
 import time
+from collections import deque
 from collections.abc import Iterable
 from pathlib import Path
 
@@ -36,6 +38,13 @@ _EXEMPT_MEMORY_FRACTION = 0.2
 _MIN_EXEMPT_CHECK_BYTES = 250 * 10**6
 _MAX_EXEMPT_CHECK_BYTES = 8 * 10**9
 _MEMORY_POLL_SECONDS = 0.25
+# An import may exceed that fraction while this much stays available for each compute unit, and for
+# at least _MIN_HEADROOM_UNITS. Leases cannot fill it before the next poll kills the import.
+_HEADROOM_BYTES_PER_UNIT = 10**9
+_MIN_HEADROOM_UNITS = 4.0
+# An idle process is exempt too, if its import took this long and repeated an evicted process's.
+_MIN_RETAINED_LOAD_SECONDS = 5.0
+_MAX_EVICTED_KEY_COUNT = 256
 
 
 async def _read_sources(program: Program) -> SourceFiles:
@@ -43,13 +52,18 @@ async def _read_sources(program: Program) -> SourceFiles:
     return await call_in_thread(SourceFiles, Path(trainer.directory), Path(trainer.python))
 
 
-def _is_memory_spare(sizes: dict[TrainerProcess, int]) -> bool:
+def _get_reuse_key(process: TrainerProcess) -> tuple[object, ...]:
+    program = process.program
+    return program.log_name, program.private_tasks, process.dataset_settings, process.tenants
+
+
+def _is_memory_spare(sizes: dict[TrainerProcess, int], headroom_bytes: float) -> bool:
     """Return whether processes of these sizes, in bytes, may exist beyond the process limit."""
     total_bytes = sum(sizes.values())
     if total_bytes >= _MAX_EXEMPT_CHECK_BYTES:
         return False
     return total_bytes < _MIN_EXEMPT_CHECK_BYTES or (
-        total_bytes < _EXEMPT_MEMORY_FRACTION * read_available_bytes()
+        min(total_bytes / _EXEMPT_MEMORY_FRACTION, headroom_bytes) < read_available_bytes()
         and not any(has_open_gpu(process.list_process_ids()) for process in sizes)
     )
 
@@ -76,6 +90,7 @@ class TrainerPool:
         self._exempt: dict[TrainerProcess, int] = {}  # Each one's last memory_bytes.
         self._exemption_timer: asyncio.TimerHandle | None = None
         self._oversized_log_names: set[str] = set()  # Of the checks that outgrew their exemption.
+        self._evicted_keys: deque[tuple[object, ...]] = deque(maxlen=_MAX_EVICTED_KEY_COUNT)
         self._throttle = CpuThrottle()
         self._waiting_lease_count = 0
         self._check_lock = asyncio.Lock()  # Checks start in the order in which they arrive.
@@ -279,15 +294,34 @@ class TrainerPool:
             candidates += sorted(self._list_counted(unused), key=lambda x: -x.start_time)
         excess_count = max(0, self._count_processes() + 1 - self._max_process_count)
         for process in candidates[:excess_count]:
-            self._discard_process(process)
+            if not (is_for_lease and self._retain_process(process)):
+                self._discard_process(process)
         return excess_count <= len(candidates)
+
+    def _retain_process(self, process: TrainerProcess) -> bool:
+        """Exempt it in place of an eviction that would repeat a slow import, if memory allows."""
+        if not process.request_count or process.load_seconds < _MIN_RETAINED_LOAD_SECONDS:
+            return False
+        if (key := _get_reuse_key(process)) not in self._evicted_keys:
+            self._evicted_keys.append(key)
+            return False
+        return not has_open_gpu(process.list_process_ids()) and self._exempt_process(process)
 
     def _exempt_process(self, process: TrainerProcess) -> bool:
         """Start or renew its exemption if its memory allows, and return whether it does."""
         if process in self._checking and process.program.log_name in self._oversized_log_names:
             return False
         sizes = self._exempt | {process: process.measure_usage().memory_bytes}
-        if not _is_memory_spare(sizes):
+        headroom_bytes = math.inf
+        if not process.request_count:
+            units = max(self._compute_units, _MIN_HEADROOM_UNITS)
+            headroom_bytes = _HEADROOM_BYTES_PER_UNIT * units
+            # An import may delay a lease, so it precedes the retained processes.
+            for retained in [x for x in sizes if x.request_count]:
+                if not _is_memory_spare(sizes, math.inf):
+                    del sizes[retained]
+                    self._discard_process(retained)
+        if not _is_memory_spare(sizes, headroom_bytes):
             if process in self._exempt and process in self._checking:
                 self._oversized_log_names.add(process.program.log_name)
             return False

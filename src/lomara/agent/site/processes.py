@@ -86,9 +86,8 @@ class TrainerProcess:
         arguments, variables = create_subreaper_command(
             [*command, str(child_channel.fileno())], policy.directory, child_link.fileno()
         )
-        self._relay = None if sandbox is None else OutputRelay(log_path)
-        log_file = self._relay.writer if self._relay else log_path.open("ab")
-        with child_channel, child_link, log_file:
+        self.output = OutputRelay(log_path)
+        with child_channel, child_link, self.output.writer as log_file:
             try:
                 self._process = subprocess.Popen(
                     arguments,
@@ -102,7 +101,8 @@ class TrainerProcess:
             except OSError as error:
                 self._channel.close()
                 self._parent_link.close()
-                log_file.write(f"{error}\n".encode())
+                os.write(log_file.fileno(), f"{error}\n".encode())
+                self.output.copy_output()
                 raise WorkError(type(error).__name__) from error
             continue_on_close(child_link.fileno(), self._process.pid)
         self._tree = ProcessTree(self._process.pid)
@@ -229,6 +229,7 @@ class TrainerProcess:
         self.kill()
         while self._process.poll() is None or not self._loading.done():
             await asyncio.sleep(_EXIT_POLL_SECONDS)
+        self.output.copy_output()
 
     def _signal_tree(self, is_stopped: bool) -> None:
         if is_stopped:
@@ -293,8 +294,7 @@ class TrainerProcess:
         except msgspec.DecodeError:
             raise WorkError("invalid_result") from None
         finally:
-            if self._relay:
-                self._relay.copy_output()  # The caller may quote the log's last line.
+            self.output.copy_output()  # The caller may quote the log's last line.
         if reply.sources:
             await call_in_thread(self._sources.add_files, reply.sources)
         return reply

@@ -18,6 +18,7 @@ import msgspec
 from lomara.agent.site.bundles import BundleCache
 from lomara.agent.site.frozen import get_frozen_path
 from lomara.agent.site.mounts import Access, plan_file_system
+from lomara.agent.site.paths import PathResolver, ResolvedPath
 from lomara.agent.site.policy import BundlePolicy, Policy, TrainerPolicy, encode_settings
 from lomara.agent.site.sandbox import (
     NETWORK_PATHS,
@@ -77,8 +78,10 @@ class Programs:
         self.bundle_cache = BundleCache(state.bundle_directory)
         self._state = state
         self._interpreters: dict[str, _Interpreter] = {}
-        # A dataset's mount may hang, which must not use up the event loop's default threads.
-        self._executor = ThreadPoolExecutor(1)
+        self.path_resolver = PathResolver()  # For the datasets.
+        # By the lease's dataset, whose mount may hang. That must not use up the event loop's
+        # default threads, or delay another dataset's leases.
+        self._executors: dict[str | None, ThreadPoolExecutor] = {}
         self._executor_key: object = None
         self._can_share_sandboxes = False  # Whether a running sandbox can get another task's files.
 
@@ -104,17 +107,19 @@ class Programs:
             return program, directories
         data_path = policy.datasets[grant.dataset].path
         hidden_paths = [item.path for item in policy.datasets.values() if item.path]
-        read_paths = [trainer.directory, *filter(None, [data_path])]
+        read_paths = [trainer.directory]
         if frozen_path := get_frozen_path(self._state.cache, grant):
             read_paths.append(str(frozen_path.parent))
         state_root = self._state.task_root.resolve()
         is_shared = self._can_share_sandboxes and not private_tasks
         # A site may have linked a task's directory to another disk.
         if is_shared and all(directory.is_relative_to(state_root) for directory in directories):
-            sandbox = await self._create_sandbox(rules, hidden_paths, read_paths, [])
+            sandbox = await self._create_sandbox(rules, hidden_paths, data_path, read_paths, [])
             sandbox = replace(sandbox, state_root=state_root)
         else:
-            sandbox = await self._create_sandbox(rules, hidden_paths, read_paths, directories)
+            sandbox = await self._create_sandbox(
+                rules, hidden_paths, data_path, read_paths, directories
+            )
         return replace(program, sandbox=sandbox), directories
 
     async def find_bundle_error(self, rules: BundlePolicy) -> str | None:
@@ -133,7 +138,7 @@ class Programs:
         paths = (*rules.read_paths, *rules.devices)
         if missing := [x for x in paths if not await asyncio.to_thread(os.path.exists, x)]:
             return f"{missing[0]} does not exist"
-        sandbox = await self._create_sandbox(rules, [], [], [])
+        sandbox = await self._create_sandbox(rules, [], None, [], [])
         with tempfile.TemporaryDirectory(dir=sandbox.exchange_root) as directory:
             prefix = sandbox.create_command(Path(directory), "/")
             try:
@@ -149,34 +154,38 @@ class Programs:
         self,
         rules: BundlePolicy,
         hidden_paths: list[str],
+        data_path: str | None,
         read_paths: list[str],
         write_paths: list[Path],
     ) -> Sandbox:
-        # The thread may be blocked on a path that the policy no longer has.
-        if (key := (rules, hidden_paths)) != self._executor_key:
-            self._executor, self._executor_key = ThreadPoolExecutor(1), key
+        resolved_paths = await self.path_resolver.resolve_paths(hidden_paths)
+        # A thread may be blocked on a path that the policy no longer has.
+        if (key := (rules, resolved_paths)) != self._executor_key:
+            self._executors, self._executor_key = {}, key
+        executor = self._executors.setdefault(data_path, ThreadPoolExecutor(1))
+        read_paths = [*read_paths, *filter(None, [data_path])]
         return await asyncio.get_running_loop().run_in_executor(
-            self._executor, self._plan_sandbox, rules, hidden_paths, read_paths, write_paths
+            executor, self._plan_sandbox, rules, resolved_paths, read_paths, write_paths
         )
 
     def _plan_sandbox(
         self,
         rules: BundlePolicy,
-        hidden_paths: list[str],
+        hidden_paths: list[ResolvedPath],
         read_paths: list[str],
         write_paths: list[Path],
     ) -> Sandbox:
         interpreter = self._interpreters[rules.python]
         system_paths = [*SYSTEM_PATHS, *interpreter.installed_paths]
-        system_paths += _list_modules(
-            interpreter.import_directories, [*rules.hidden_paths, *hidden_paths]
-        )
+        real_paths = [Path(os.path.realpath(path)) for path in rules.hidden_paths]
+        real_paths += [path.real_path for path in hidden_paths]
+        system_paths += _list_modules(interpreter.import_directories, real_paths)
         system_paths += NETWORK_PATHS if rules.network else ()
         system_paths += ["/sys"] if rules.devices else []
         state = self._state
         # These are named apart, since a dataset's path may be the state directory itself.
         private_paths = [state.path, *state.list_private_paths()]
-        groups: list[tuple[Sequence[str | Path], Access]] = [
+        groups: list[tuple[Sequence[str | Path | ResolvedPath], Access]] = [
             (system_paths, "read"),
             ([*private_paths, *rules.hidden_paths, *hidden_paths], "hidden"),
             ([*rules.read_paths, *read_paths], "read"),
@@ -190,9 +199,8 @@ class Programs:
         return Sandbox(file_system, rules.network, interpreter.user_base, exchange_root)
 
 
-def _list_modules(directories: list[str], hidden_paths: list[str]) -> list[str]:
-    """Return the modules and packages of the `directories` that are outside hidden_paths."""
-    real_hidden_paths = list(map(os.path.realpath, hidden_paths))
+def _list_modules(directories: list[str], real_hidden_paths: list[Path]) -> list[str]:
+    """Return the modules and packages of the `directories` that are outside real_hidden_paths."""
     return [
         str(path)
         for directory in directories

@@ -230,6 +230,7 @@ class TrainerWork:
             self._pool.discard_device_users(self._devices.used_devices)
         self._has_process = True
         self.log = LeaseLog(self.process.log_path)
+        self.process.output.set_listener(self.log.append_output)
         self._update_compute_units()
 
     async def _wait_for_import(self) -> None:
@@ -259,6 +260,7 @@ class TrainerWork:
     def _release_process(self) -> None:
         if self._has_process:
             self._has_process = False
+            self.process.output.set_listener(None)
             self._pool.release_process(self.process)
         self._device_allocator.release_devices(self._grant.lease)
 
