@@ -24,6 +24,7 @@ and "Proof" that the journal shows two cases that no rule can tell apart, or a b
 | 16.43 | A keyframe zeroes deviations that are scattered among weights | `aggregation/test_tensor_scales.py::test_keyframe_keeps_a_single_deviation_among_weights` | Proof |
 | 16.53 | The link budget yields to another program's traffic | `transport/test_link_budget.py::test_transfers_keep_a_part_of_a_link_that_another_program_fills` | Yes |
 | 7.89 | Rounds exceed `target_updates` | `scheduling/test_share.py::test_max_leases_keeps_rounds_near_target_updates` | Yes |
+| 7.122 | A hung dataset inside the lease's own stops bundles | `agent/test_file_faults.py::test_bundle_trains_while_another_dataset_hangs` | Yes, for datasets elsewhere |
 | 7.133 | `target_updates` costs a share | `scheduling/test_early_seals.py::test_surplus_of_a_task_with_target_updates_yields_to_another_share` | Yes |
 | 7.291 | Changes of a task cost its share | `scheduling/test_aborts.py::test_changes_that_discard_little_of_the_fleets_time_are_repaid` | Yes |
 | 7.262 | `abort_seconds` costs versions or the share | `scheduling/test_aborts.py::test_box_without_suspension_waits_for_the_start_of_an_aborted_round`, `test_task_whose_leases_nearly_fill_abort_seconds_keeps_its_share` | Yes, for the share |

@@ -102,12 +102,29 @@ async def test_hung_dataset_does_not_block_the_agent(worker, tmp_path, monkeypat
 
 @NEEDS_SANDBOX
 @pytest.mark.usefixtures("state_directory")
-async def test_bundle_trains_while_another_dataset_hangs(worker, tmp_path, monkeypatch):
-    path = install_trainer(tmp_path, bundles={}, datasets={"data": {}, "x": {"path": "archive"}})
-    (tmp_path / "archive").mkdir()
+@pytest.mark.parametrize(
+    ("name", "timeout_seconds"),
+    [
+        ("archive", 600.0),
+        pytest.param(
+            "rows/archive",
+            3.0,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="7.122"),
+        ),
+    ],
+)
+async def test_bundle_trains_while_another_dataset_hangs(
+    worker, tmp_path, monkeypatch, name, timeout_seconds
+):
+    datasets = {"data": {"path": "rows"}, "x": {"path": name}}
+    path = install_trainer(tmp_path, bundles={}, datasets=datasets)
+    for directory in ("rows", name):
+        (tmp_path / directory).mkdir()
     async with run_site(worker, path):
-        with hang_path(monkeypatch, tmp_path / "archive"):
-            release = await run_lease(worker, "box:1", trainer=BUNDLE)
+        with hang_path(monkeypatch, tmp_path / name):
+            release = await run_lease(
+                worker, "box:1", trainer=BUNDLE, timeout_seconds=timeout_seconds
+            )
 
     assert release.outcome == "uploaded"
 
