@@ -125,3 +125,53 @@ def test_comparison_ranks_the_latest_version_that_was_measured():
     (row,) = compare_tasks(client, [], "loss", None, "best").tasks
 
     assert (row.version, row.value) == (1, 1.0)
+
+
+def test_partial_mean_does_not_delete_the_best_version():
+    scenario = Scenario()
+    scenario.submit(best_metric="loss", retain_versions=3, max_staleness=2)
+    run_rounds(scenario, 5.0, 2.0, 5.0, 5.0, 5.0, 5.0)
+    stale_lease = scenario.grant("b")
+    run_rounds(scenario, 1.0)
+    assert describe_task(scenario)[0] == 6
+
+    upload_loss(scenario, stale_lease, 9.0)
+    run_rounds(scenario, 5.0)
+
+    assert describe_task(scenario)[0] == 1
+
+
+def test_displaced_best_version_is_deleted_once_its_rival_has_all_metrics():
+    scenario = Scenario()
+    scenario.submit(best_metric="loss", retain_versions=3, max_staleness=2)
+    run_rounds(scenario, 5.0, 2.0, 5.0, 5.0, 5.0, 5.0, 1.0, 5.0, 5.0)
+
+    versions = scenario.state.tasks["task"].versions
+    assert [version.number for version in versions if version.model_id] == [6, 7, 8, 9]
+
+
+def test_partial_mean_does_not_stop_an_improving_task():
+    scenario = Scenario()
+    scenario.submit(best_metric="loss", early_stopping_versions=1, max_staleness=2)
+    run_rounds(scenario, 5.0)
+    stale_lease = scenario.grant("b")
+    run_rounds(scenario, 6.0)
+    task = scenario.state.tasks["task"]
+    assert task.stop_version is None
+
+    upload_loss(scenario, stale_lease, 2.0)
+    run_rounds(scenario, 7.0, 7.0)
+    assert (describe_task(scenario)[0], task.stop_version) == (1, None)
+    run_rounds(scenario, 7.0)
+    assert task.stop_version == 5
+
+
+@pytest.mark.parametrize("has_replaced_trunk", [False, True])
+def test_version_0_gets_no_metrics_of_another_members_trunk(has_replaced_trunk):
+    scenario = Scenario()
+    scenario.submit(best_metric="loss")
+    scenario.state.tasks["task"].has_replaced_trunk = has_replaced_trunk
+    run_rounds(scenario, 0.0, 1.0)
+
+    expected = (1, [None, 1.0, None]) if has_replaced_trunk else (0, [0.0, 1.0, None])
+    assert describe_task(scenario) == expected

@@ -533,9 +533,19 @@ class Ranking(Struct, frozen=True):
         return bool(mean.weight or mean.non_finite_count)
 
 
+class PoolChain(Record):
+    """How the last decided version relates to the best one: see evaluations/pool_chain.py."""
+
+    results: dict[str, BoxResult]
+    # Two estimates of how much worse its mean is.
+    low_gap: float
+    high_gap: float
+
+
 class Standing(Record):
     ranking: Ranking
     best_number: int | None  # Of the decided versions.
+    chain: PoolChain | None = None
 
 
 class EvaluationRecord(Struct):

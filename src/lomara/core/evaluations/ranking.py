@@ -13,8 +13,10 @@ from lomara.core.evaluations.comparison import (
     compare_means,
     compare_site_training,
     has_only_means,
+    list_comparable_names,
     list_paired_names,
 )
+from lomara.core.evaluations.pool_chain import extend_chain, has_pool
 from lomara.core.state import Ranking, Standing, Task, Version
 from lomara.protocol.tasks import TaskSpec
 
@@ -77,19 +79,32 @@ def _are_comparable(first: Version, second: Version, ranking: Ranking) -> bool:
     return 2 * count_pairs(first, second, ranking) > max_count
 
 
-def update_standing(task: Task, standing: Standing, version: Version) -> None:
-    """Compare a version that has just been decided with the best one."""
+def update_standing(task: Task, standing: Standing, version: Version) -> bool:
+    """Compare a version that has just been decided with the best one.
+
+    Return False if it stays unknown which is better.
+    """
     ranking, number = standing.ranking, standing.best_number
     if not is_ranked(version, ranking) or version.number == number:
-        return
+        return True
     best = None if number is None else task.find_version(number)
     # No box evaluates the best version of another ranking again.
     is_present = ranking == task.evaluation_record.ranking
-    if best is None or (
-        (is_present or _are_comparable(version, best, ranking))
-        and is_better(task, version, best, ranking)
-    ):
-        standing.best_number = version.number
+    is_winner, is_known = True, True
+    if best is not None:
+        is_winner = is_present or _are_comparable(version, best, ranking)
+        is_winner = is_winner and is_better(task, version, best, ranking)
+    if best and is_present and ranking.uses_evaluation and has_pool(version) and has_pool(best):
+        standing.chain, is_measured = extend_chain(standing.chain, version, best, ranking)
+        if not (
+            list_comparable_names(version.results, best.results, ranking.metric)
+            or compare_evaluations(version, best, ranking).non_finite_count
+        ):
+            is_winner = standing.chain.high_gap < 0
+            is_known = is_winner or (is_measured and standing.chain.low_gap >= 0)
+    if is_winner:
+        standing.best_number, standing.chain = version.number, None
+    return is_known
 
 
 def select_group_winners(
@@ -130,3 +145,13 @@ def select_provisional_best(task: Task, undecided: list[Version]) -> Version | N
         if is_ranked(version, ranking) and all(is_improvement(version, x) for x in leaders):
             leaders = [*leaders[:1], version]
     return leaders[-1] if leaders else None
+
+
+def get_last_settled_number(task: Task) -> int:
+    """Return the last version whose training metrics can change no more.
+
+    Scalars of the received model arrive with the next max_staleness + 1 versions.
+    """
+    latest, count = task.versions[-1], task.spec.max_staleness + 1
+    has_base_scalars = any(x.round_metrics is not None for x in task.versions[-count:])
+    return latest.number - count * has_base_scalars

@@ -13,6 +13,7 @@ from lomara.core.evaluations.comparison import is_empty_result
 from lomara.core.evaluations.ranking import (
     count_pairs,
     find_decided_best,
+    get_last_settled_number,
     get_ranking,
     is_better,
     is_ranked,
@@ -46,11 +47,19 @@ def list_requested_numbers(state: ClusterState, task: Task) -> list[int]:
     return list(numbers)
 
 
-def list_protected_numbers(task: Task) -> set[int]:
+def list_protected_numbers(task: Task, retained: list[Version]) -> set[int]:
     """Return the versions that keep their model and their results."""
-    record = task.evaluation_record
-    best_numbers = (x.best_number for x in record.standings if x.best_number is not None)
-    return {*record.awaited_numbers, *best_numbers, *task.open_evaluations}
+    record, last_number = task.evaluation_record, get_last_settled_number(task)
+    numbers = {*record.awaited_numbers, *task.open_evaluations}
+    for standing in record.standings:
+        if (number := standing.best_number) is not None:
+            numbers.add(number)
+            if number > last_number and not standing.ranking.uses_evaluation:  # It may yet lose.
+                settled = (version for version in retained if version.number <= last_number)
+                numbers.update(
+                    x.number for x in select_group_winners(task, settled, standing.ranking)
+                )
+    return numbers
 
 
 def update_record(context: Context, task: Task, retained: list[Version]) -> None:
@@ -271,8 +280,8 @@ def _decide_version(task: Task, version: Version) -> None:
     record = task.evaluation_record
     record.awaited_numbers.remove(version.number)
     for standing in record.standings:
-        if standing.ranking.uses_evaluation:
-            update_standing(task, standing, version)
+        if standing.ranking.uses_evaluation and not update_standing(task, standing, version):
+            _record_skip(task, version.number)
     if record.ranking and not record.ranking.is_measured(version):
         _record_skip(task, version.number)
     task.panel.has_changed = True

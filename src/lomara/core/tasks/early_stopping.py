@@ -4,7 +4,7 @@ import math
 
 from lomara.core.compatibility import has_evaluation_record
 from lomara.core.context import Context
-from lomara.core.evaluations.ranking import find_decided_best
+from lomara.core.evaluations.ranking import find_decided_best, get_last_settled_number
 from lomara.core.evaluations.version_4 import review as version_4
 from lomara.core.state import ClusterState, Job, Task
 from lomara.core.tasks.ending import apply_last_version, find_earliest_end
@@ -36,6 +36,8 @@ def _has_stopped_improving(state: ClusterState, task: Task) -> bool:
     min_number += task.spec.early_stopping_versions or 0
     # An awaited version before the best one can only make the plateau longer.
     end_number = min((x for x in record.awaited_numbers if x > best_number), default=math.inf)
+    if not record.ranking.uses_evaluation:
+        end_number = min(end_number, get_last_settled_number(task) + 1)
     versions = task.versions[max(0, min_number - task.versions[0].number) :]
     measured = filter(record.ranking.is_measured, versions)
     numbers = {version.number for version in measured if version.number < end_number}

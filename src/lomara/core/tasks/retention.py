@@ -107,7 +107,7 @@ def apply_retention(context: Context, task: Task) -> None:
     retained = _list_retained_versions(task)
     if has_evaluation_record(context.state):
         update_record(context, task, retained)
-        protected_numbers = list_protected_numbers(task)
+        protected_numbers = list_protected_numbers(task, retained)
     else:
         protected_numbers = rank_versions(context, task, retained)
     first_recent_number = task.versions[-1].number - task.spec.retain_versions + 1

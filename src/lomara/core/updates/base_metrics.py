@@ -28,6 +28,8 @@ def publish_base_metrics(task: Task, version: Version, added: dict[int, BaseMetr
     """Call before `version`, whose round collected them, is appended and ranked."""
     _separate_round_metrics(version)
     for number, metrics in sorted(added.items()):
+        if number == 0 and task.has_replaced_trunk:
+            continue  # The boxes measured another member's trunk.
         for site, means in metrics.sites.items():
             means.version, task.site_metrics[site] = number, means
         if base := task.find_version(number):

@@ -1,0 +1,43 @@
+"""Comparing versions across a change of the boxes in a min_sum_size mean.
+
+Means of different boxes are not comparable, and such a site evaluates no version twice. The
+differences between consecutive versions are therefore added up, as in a chained index. A step
+across a change counts as 0 in the low estimate. In the high one it counts if the mean became worse,
+since the model may have diverged just then.
+"""
+
+import math
+
+from lomara.core.evaluations.comparison import Results, compare_results, list_comparable_names
+from lomara.core.state import PoolChain, Ranking, Version
+
+
+def _compute_gap(results: Results, others: Results, ranking: Ranking) -> float | None:
+    """Return how much worse the first mean is on the comparable boxes, if there are any."""
+    names = list_comparable_names(results, others, ranking.metric)
+    weight = math.fsum(min(results[name].weight, others[name].weight) for name in names)
+    return compare_results(results, others, names, ranking).score / weight if weight else None
+
+
+def _compute_mean(results: Results, metric: str) -> float:
+    items = [result for result in results.values() if metric in result.scalars]
+    weight = math.fsum(result.weight for result in items)
+    return math.fsum(x.weight / weight * x.scalars[metric] for x in items) if weight else 0.0
+
+
+def has_pool(version: Version) -> bool:
+    return any(result.pool for result in version.results.values())
+
+
+def extend_chain(
+    chain: PoolChain | None, version: Version, best: Version, ranking: Ranking
+) -> tuple[PoolChain, bool]:
+    """Return the chain that ends with `version`, and whether its last step was measured."""
+    results, metric = dict(version.results), ranking.metric
+    if (gap := _compute_gap(results, best.results, ranking)) is not None:
+        return PoolChain(results, gap, gap), True
+    chain = chain or PoolChain(best.results, 0.0, 0.0)
+    if (step := _compute_gap(results, chain.results, ranking)) is not None:
+        return PoolChain(results, chain.low_gap + step, chain.high_gap + step), True
+    step = ranking.sign * (_compute_mean(results, metric) - _compute_mean(chain.results, metric))
+    return PoolChain(results, chain.low_gap, max(0.0, chain.high_gap) + max(0.0, step)), False
