@@ -155,7 +155,12 @@ def test_no_two_means_of_a_version_share_a_box(boxes):
 
     pairs = [(mean.version, x.lease[0]) for mean in site.released_means for x in mean.evaluations]
     assert len(pairs) == len(set(pairs))
-    assert retention.find_best_version(site.task).number == 1
+    # Without two other boxes, the means of the two versions have different boxes (16.65).
+    outcome = (
+        retention.find_best_version(site.task).number,
+        site.task.evaluation_record.skipped_numbers,
+    )
+    assert outcome == ((1, []) if boxes == "abcd" else (0, [1]))
     assert list_undecided_numbers(site.state, site.task) == []
 
 
