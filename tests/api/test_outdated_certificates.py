@@ -18,7 +18,7 @@ from lomara.core.state import AuditEntry, ClusterState
 from lomara.deployment import rotation
 from lomara.deployment.local import LocalCluster
 from lomara.leadership.controller import Controller
-from lomara.protocol import api
+from lomara.protocol import api, routes
 from lomara.protocol.errors import LomaraError
 from lomara.security.identity import Identity
 
@@ -55,6 +55,27 @@ def test_user_outlasts_the_audit_entry_and_a_restore_until_the_renewal():
     certify_user(restored, "maya", "beef02", "renew_certificate")
     restored.apply(SetRevoked("user", "omar", True))
     assert list_outdated(restored.state).users == []
+
+
+@pytest.mark.parametrize("cluster_version", [4, 5])
+@pytest.mark.parametrize("remedy", ["renewal", "revocation", "expiry"])
+def test_second_profile_of_a_user_is_listed(cluster_version, remedy, monkeypatch):
+    controller = Controller(ClusterState(copy_count=2, cluster_version=cluster_version))
+    for serial in ("dead01", "dead02"):
+        certify_user(controller, "maya", serial, "enrol_user")
+    certify_user(controller, "maya", "beef01 previous_serial=dead02", "renew_certificate")
+    descriptions = rotation.describe_outdated_certificates(list_outdated(controller.state))
+    assert descriptions == ["users maya (another profile, serial dead01)"]
+
+    if remedy == "renewal":
+        certify_user(controller, "maya", "beef02 previous_serial=dead01", "renew_certificate")
+    elif remedy == "revocation":
+        controller.apply(SetRevoked("serial", "dead01", True))
+    else:
+        wall_time = (datetime.fromisoformat(WALL_TIME) + timedelta(days=366)).timestamp()
+        monkeypatch.setattr(ClusterState, "find_wall_time", lambda _: wall_time)
+
+    assert list_outdated(controller.state).users == []
 
 
 @pytest.mark.parametrize("was_full", [False, True])
@@ -107,3 +128,14 @@ def test_names_are_checked_after_their_audit_entries_are_dropped():
     check_tenant_exists(controller.state, "lab")
     with pytest.raises(LomaraError, match="the closest is 'alice'"):
         check_user_exists(controller.state, "alicee")
+
+
+async def test_gateway_of_a_revoked_site_is_not_listed(api_cluster):
+    commands = [EnrolBox(f"{site}-gate", site, is_gateway=True) for site in ("north", "south")]
+    await api_cluster.drivers[api_cluster.leader].execute(
+        *commands, SetRevoked("site", "north", True)
+    )
+
+    listing = (await api_cluster.call(routes.LIST_GATEWAYS)).json
+
+    assert [gateway["name"] for gateway in listing["gateways"]] == ["south-gate"]

@@ -745,7 +745,8 @@ class ClusterState(Struct):
     named_sites: set[str] = set()  # By any task so far: see Capacity.site. Never iterated.
     cluster_version: int = MAX_CLUSTER_VERSION  # See protocol/versions.py. It never falls.
     storage_quotas: dict[str, int] = {}  # In the root: bytes by tenant.
-    user_serials: dict[str, str] = {}  # Of each user's latest certificate: see cluster/users.py.
+    # By user, then serial: when each profile got its latest certificate. See cluster/users.py.
+    user_serials: dict[str, dict[str, str]] = {}
     member_tenants: set[str] = set()  # Those that have had a member. Never iterated.
     user_record_start: str = ""  # ISO 8601. If set, user_serials may lack earlier certificates.
     # By site: the history_id in the names of its residuals, if that is another cell's.

@@ -185,12 +185,18 @@ def fetch_outdated_certificates(directory: ClusterDirectory) -> OutdatedCertific
 
 def describe_outdated_certificates(outdated: OutdatedCertificates) -> list[str]:
     sites = [f"{count} at {site}" for site, count in outdated.box_counts.items()]
-    descriptions = []
+    serials, descriptions = outdated.other_profile_serials, []
+    users = [
+        f"{name} (another profile, serial {' and '.join(serials[name])})"
+        if name in serials
+        else name
+        for name in outdated.users
+    ]
     for kind, names in (
         ("boxes", sites),
         ("offline boxes", outdated.unseen_boxes),
         ("gateways", outdated.gateways),
-        ("users", outdated.users),
+        ("users", users),
     ):
         if names:
             others = ", ..." if len(names) > _MAX_LISTED_COUNT else ""

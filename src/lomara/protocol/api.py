@@ -668,6 +668,7 @@ class OutdatedCertificates(Struct):
     users: list[str]
     unseen_boxes: list[str] = []  # Enrolled, but without the record of a connection.
     user_record_start: str | None = None  # ISO 8601. `users` may lack those certified before.
+    other_profile_serials: dict[str, list[str]] = {}  # Of the `users` who have renewed one profile.
 
 
 class IssuedCertificate(Struct):

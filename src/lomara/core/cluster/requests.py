@@ -4,8 +4,8 @@ import math
 
 from lomara.core.cluster.users import (
     MAX_AUDIT_ENTRY_COUNT,
+    add_user_serials,
     extract_member_tenants,
-    extract_user_serials,
 )
 from lomara.core.compatibility import has_user_record
 from lomara.core.state import AuditEntry, ClusterState, Refusal
@@ -16,7 +16,7 @@ MAX_REFUSAL_COUNT = 10_000
 def record_audit(state: ClusterState, entry: AuditEntry) -> None:
     state.audit_log.append(entry)
     if has_user_record(state):
-        state.user_serials |= extract_user_serials([entry])
+        add_user_serials(state.user_serials, [entry])
         state.member_tenants |= extract_member_tenants([entry])
     del state.audit_log[:-MAX_AUDIT_ENTRY_COUNT]
 

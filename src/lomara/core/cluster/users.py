@@ -8,14 +8,22 @@ from lomara.core.state import AuditEntry, ClusterState
 
 CERTIFYING_ACTIONS = ("create_user", "enrol_user", "renew_certificate")  # In the audit log.
 MAX_AUDIT_ENTRY_COUNT = 10_000
+MAX_PROFILE_COUNT = 100  # Of one user. Only the latest are recorded.
+
+UserSerials = dict[str, dict[str, str]]  # As ClusterState.user_serials.
 
 
-def extract_user_serials(entries: Iterable[AuditEntry]) -> dict[str, str]:
-    serials = {}
+def add_user_serials(serials: UserSerials, entries: Iterable[AuditEntry]) -> UserSerials:
+    """Update and return `serials`. A user has one for each profile, which its renewal replaces."""
     for entry in entries:
         is_user = entry.action in CERTIFYING_ACTIONS and not entry.actor.startswith("gateway:")
         if is_user and (match := re.search(r"\bserial=(\w+)", entry.detail)):
-            serials[entry.target] = match[1]
+            own = serials.setdefault(entry.target, {})
+            if previous := re.search(r"\bprevious_serial=(\w+)", entry.detail):
+                own.pop(previous[1], None)
+            own[match[1]] = entry.wall_time
+            if len(own) > MAX_PROFILE_COUNT:
+                del own[next(iter(own))]
     return serials
 
 
@@ -32,6 +40,6 @@ def find_audit_start(state: ClusterState) -> str:
 
 def start_user_record(context: Context) -> None:
     state = context.state
-    state.user_serials = extract_user_serials(state.audit_log)
+    state.user_serials = add_user_serials({}, state.audit_log)
     state.member_tenants = extract_member_tenants(state.audit_log)
     state.user_record_start = find_audit_start(state)

@@ -62,7 +62,9 @@ def list_gateways(call: Call) -> gateway_api.GatewayList:
             call, name, site, workers[get_gateway_node_name(site, name)]
         )
         for name, site in sites.items()
-        if can_access_site(call.identity, site) and name not in state.revoked["box"]
+        if can_access_site(call.identity, site)
+        and name not in state.revoked["box"]
+        and site not in state.revoked["site"]
     }
     for answer in call.decode_cell_answers(gateway_api.GatewayList):
         gateways |= {(item.site, item.name): item for item in answer.gateways if item.worker_count}
