@@ -3,12 +3,13 @@
 import pytest
 from support.evaluations import Site, list_pending, send_release
 
+from lomara.core import commands
 from lomara.core.evaluations.state import MEMBER_TIMEOUT_SECONDS
 from lomara.core.tasks.retention import find_best_version
 from lomara.protocol import link
 
 
-def run_task(losses, offset, offline_numbers, **keys):
+def run_task(losses, offset, offline_numbers, change_number=None, **keys):
     """Box c adds `offset` to each version's loss, and is offline for offline_numbers."""
     site = Site(2, "abc")
     site.submit(evaluation_box_count=3, best_metric="loss", target_updates=1, **keys)
@@ -20,6 +21,8 @@ def run_task(losses, offset, offline_numbers, **keys):
         elif number not in offline_numbers and is_offline:
             site.join("c")
             site.advance(60)
+        if number == change_number:
+            site.apply(commands.UpdateTask("task", {"config": {"threshold": 2}}, None))
         if number:
             lease = site.grant("a")
             send_release(site, lease, "uploaded")
@@ -59,3 +62,15 @@ def test_task_still_stops_early_after_a_box_is_gone():
     task = run_task([2, 1, 2, 3], 30, {2, 3}, early_stopping_versions=1)
 
     assert (find_best_version(task).number, task.stop_version) == (1, 3)
+
+
+def test_means_of_different_settings_are_not_compared():
+    task = run_task([12, 11, 12, 3, 4], 0, set(), change_number=3)
+
+    assert (find_best_version(task).number, task.evaluation_record.skipped_numbers) == (1, [3])
+
+
+def test_task_stops_early_on_a_plateau_that_cannot_be_compared():
+    task = run_task([2, 1, 9, 8, 7, 7.5, 7.5], 0, set(), change_number=2, early_stopping_versions=2)
+
+    assert (find_best_version(task).number, task.stop_version) == (1, 6)

@@ -540,6 +540,9 @@ class PoolChain(Record):
     # Two estimates of how much worse its mean is.
     low_gap: float
     high_gap: float
+    # The least low_gap since the last change, and its version.
+    min_gap: float
+    min_number: int
 
 
 class Standing(Record):

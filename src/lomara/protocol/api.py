@@ -423,7 +423,7 @@ class TaskDetail(TaskSummary):
         numbers = self.skipped_versions
         return (
             f"{len(numbers)} versions, such as {numbers[-10:]}, were not compared with the best "
-            "one, because their evaluations did not arrive in time or had other boxes"
+            "one, because their evaluations did not arrive in time or were not comparable"
         )
 
 

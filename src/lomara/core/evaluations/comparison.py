@@ -48,17 +48,6 @@ def list_paired_names(first: Results, second: Results, metric: str) -> list[str]
     """Return the common boxes with equal settings, and with the same boxes in their means."""
     common = list_common_names(first, second, metric)
     names = [name for name in common if first[name].revision == second[name].revision]
-    return _omit_divided_pools(first, second, names)
-
-
-def list_comparable_names(first: Results, second: Results, metric: str) -> list[str]:
-    """Return the paired boxes, or else those that only a change of the settings keeps apart."""
-    return list_paired_names(first, second, metric) or _omit_divided_pools(
-        first, second, list_common_names(first, second, metric)
-    )
-
-
-def _omit_divided_pools(first: Results, second: Results, names: list[str]) -> list[str]:
     while True:
         previous_count = len(names)
         for results in (first, second):
@@ -92,10 +81,10 @@ def compare_evaluations(first: Version, second: Version, ranking: Ranking) -> Di
     """Compare on the paired boxes, or else on the common ones, or else by the means.
 
     A site with min_sum_size evaluates no version twice, so some versions can never be paired.
+    The score is then no evidence: see pool_chain.py.
     """
     results, others, metric = first.results, second.results, ranking.metric
-    names = list_comparable_names(results, others, metric)
-    names = names or list_common_names(results, others, metric)
+    names = list_paired_names(results, others, metric) or list_common_names(results, others, metric)
     # A non-finite value can leave its mean too few boxes, so that none of them is paired.
     non_finite_count = sum(
         is_non_finite(result.scalars, metric) - is_non_finite(other.scalars, metric)

@@ -1,6 +1,6 @@
-"""Comparing versions across a change of the boxes in a min_sum_size mean.
+"""Comparing versions across a change of the boxes or the settings of a min_sum_size mean.
 
-Means of different boxes are not comparable, and such a site evaluates no version twice. The
+Such means are not comparable, and their site evaluates no version twice. The
 differences between consecutive versions are therefore added up, as in a chained index. A step
 across a change counts as 0 in the low estimate. In the high one it counts if the mean became worse,
 since the model may have diverged just then.
@@ -8,13 +8,13 @@ since the model may have diverged just then.
 
 import math
 
-from lomara.core.evaluations.comparison import Results, compare_results, list_comparable_names
+from lomara.core.evaluations.comparison import Results, compare_results, list_paired_names
 from lomara.core.state import PoolChain, Ranking, Version
 
 
 def _compute_gap(results: Results, others: Results, ranking: Ranking) -> float | None:
-    """Return how much worse the first mean is on the comparable boxes, if there are any."""
-    names = list_comparable_names(results, others, ranking.metric)
+    """Return how much worse the first mean is on the paired boxes, if there are any."""
+    names = list_paired_names(results, others, ranking.metric)
     weight = math.fsum(min(results[name].weight, others[name].weight) for name in names)
     return compare_results(results, others, names, ranking).score / weight if weight else None
 
@@ -31,13 +31,23 @@ def has_pool(version: Version) -> bool:
 
 def extend_chain(
     chain: PoolChain | None, version: Version, best: Version, ranking: Ranking
-) -> tuple[PoolChain, bool]:
-    """Return the chain that ends with `version`, and whether its last step was measured."""
-    results, metric = dict(version.results), ranking.metric
+) -> PoolChain:
+    """Return the chain that ends with `version`."""
+    results, number, metric = dict(version.results), version.number, ranking.metric
     if (gap := _compute_gap(results, best.results, ranking)) is not None:
-        return PoolChain(results, gap, gap), True
-    chain = chain or PoolChain(best.results, 0.0, 0.0)
+        return PoolChain(results, gap, gap, 0.0, best.number)
+    chain = chain or PoolChain(best.results, 0.0, 0.0, 0.0, best.number)
     if (step := _compute_gap(results, chain.results, ranking)) is not None:
-        return PoolChain(results, chain.low_gap + step, chain.high_gap + step), True
+        low_gap = chain.low_gap + step
+        minimum = min((chain.min_gap, chain.min_number), (low_gap, number))
+        return PoolChain(results, low_gap, chain.high_gap + step, *minimum)
     step = ranking.sign * (_compute_mean(results, metric) - _compute_mean(chain.results, metric))
-    return PoolChain(results, chain.low_gap, max(0.0, chain.high_gap) + max(0.0, step)), False
+    high_gap = max(0.0, chain.high_gap) + max(0.0, step)
+    return PoolChain(results, chain.low_gap, high_gap, chain.low_gap, number)
+
+
+def has_lost(chain: PoolChain, number: int, plateau_count: int) -> bool:
+    """Whether its last version is worse than the best one, or ends a plateau since the change."""
+    return number > chain.min_number and (
+        chain.low_gap >= 0 or number >= chain.min_number + plateau_count
+    )

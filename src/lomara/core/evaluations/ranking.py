@@ -13,10 +13,9 @@ from lomara.core.evaluations.comparison import (
     compare_means,
     compare_site_training,
     has_only_means,
-    list_comparable_names,
     list_paired_names,
 )
-from lomara.core.evaluations.pool_chain import extend_chain, has_pool
+from lomara.core.evaluations.pool_chain import extend_chain, has_lost, has_pool
 from lomara.core.state import Ranking, Standing, Task, Version
 from lomara.protocol.tasks import TaskSpec
 
@@ -95,13 +94,13 @@ def update_standing(task: Task, standing: Standing, version: Version) -> bool:
         is_winner = is_present or _are_comparable(version, best, ranking)
         is_winner = is_winner and is_better(task, version, best, ranking)
     if best and is_present and ranking.uses_evaluation and has_pool(version) and has_pool(best):
-        standing.chain, is_measured = extend_chain(standing.chain, version, best, ranking)
+        chain = standing.chain = extend_chain(standing.chain, version, best, ranking)
         if not (
-            list_comparable_names(version.results, best.results, ranking.metric)
+            count_pairs(version, best, ranking)
             or compare_evaluations(version, best, ranking).non_finite_count
         ):
-            is_winner = standing.chain.high_gap < 0
-            is_known = is_winner or (is_measured and standing.chain.low_gap >= 0)
+            is_winner, plateau_count = chain.high_gap < 0, task.spec.early_stopping_versions or 1
+            is_known = is_winner or has_lost(chain, version.number, plateau_count)
     if is_winner:
         standing.best_number, standing.chain = version.number, None
     return is_known
