@@ -33,15 +33,16 @@ BUNDLE = f"bundle:{DIGEST}"
 
 @pytest.fixture
 def mount(worker, tmp_path, monkeypatch):
-    """Once is_hung is set, a status call on a path below `share` blocks."""
+    """Once is_hung is set, a status call on a path below `path`, by default `share`, blocks."""
     worker.model = bytes(serialize_tensors({"weight": np.zeros(1, np.float32)}))
     monkeypatch.setattr(reloading, "_POLL_SECONDS", 0.01)
     mount = SimpleNamespace(is_hung=False, blocked_threads=set(), loop_call_count=0)
+    mount.path = tmp_path / "share"
     is_released, loop_thread = threading.Event(), threading.current_thread()
 
     def wrap_call(function):
         def call_function(path, **options):
-            if mount.is_hung and str(path).startswith(str(tmp_path / "share")):
+            if mount.is_hung and str(path).startswith(str(mount.path)):
                 if threading.current_thread() is loop_thread:
                     mount.loop_call_count += 1
                 else:
@@ -77,7 +78,9 @@ def create_keys(*other_paths):
 async def test_bundle_trains_once_the_hung_dataset_is_removed(
     worker, tmp_path, mount, task_directory
 ):
-    path = write_policy(tmp_path, **create_keys("share"))
+    (tmp_path / "data/share").mkdir()  # Only a dataset inside the lease's own blocks its plan.
+    mount.path = tmp_path / "data/share"
+    path = write_policy(tmp_path, **create_keys("data/share"))
     async with run_reloading_site(worker, path) as site:
         mount.is_hung = True
         await worker.send_grant("box:1", trainer=BUNDLE)
