@@ -67,6 +67,22 @@ The first burst still reached 0.86 s at 15 Mbit/s, because TCP cannot take back 
 
 A shallow buffer drops packets without a delay, and the budget does not see that. Short transfers inside a control connection are not limited either.
 
+## Another program's queue
+
+A sender that yields to delay loses to one that does not. So a process suspends its limit if round trips stay above 0.2 s, which no target explains, for one round trip and 1 s after it has reached its least rate and halved its throughput.
+All processes resume at the least rate every 42 s of wall time, since each would otherwise be another program to the rest. They also resume after 2 s of a silent leader.
+
+Three nodes had 100 Mbit/s with a buffer of 0.5 s, and a Cubic flow into each. Eight boxes sent updates of 2 MB for 180 s, on one core of a busy machine.
+
+| | No budget | The budget | With the suspension |
+| --- | --- | --- | --- |
+| Receipts in each run | 82, 85 | 28, 23, 23 | 73, 70, 67 |
+
+With a buffer of 0.3 s and 120 s, release 0.5.0 had 59 receipts, and 8 in a run that lost its leader. The budget had 24, and with the suspension 45.
+
+A first version had 20. It resumed every 21 s, and whenever the leader was silent at all, which lost packets caused every few seconds.
+A queue under 0.2 s is not recognized. The least round trip then includes most of it, but that case was not measured.
+
 ## The leader
 
 etcd's election timeout stays at 400 ms. Its guide asks for ten round trips, but it cannot change while etcd runs, and a failover takes up to twice that timeout. At 600 ms, a paused node that leads

@@ -2,13 +2,21 @@
 
 import math
 import socket
+from statistics import fmean
+from unittest import mock
 
 import pytest
 
 from lomara.transport import link_budget
 from lomara.transport.channels import Channel
-from lomara.transport.link_budget import LinkBudget, TransferPriority, use_priority
+from lomara.transport.link_budget import (
+    RESUME_INTERVAL_SECONDS,
+    LinkBudget,
+    TransferPriority,
+    use_priority,
+)
 from lomara.transport.link_rate import (
+    EXTERNAL_ROUND_TRIP_SECONDS,
     MAX_TARGET_SECONDS,
     MIN_PEAK_FRACTION,
     RELEASE_SECONDS,
@@ -74,19 +82,56 @@ def test_queue_of_another_program_does_not_stop_transfers():
     assert rate.bytes_per_second > 0.9 * 10**8
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="16.53")
-def test_transfers_keep_a_part_of_a_link_that_another_program_fills():
-    """One TCP flow would leave half of the link to another, and keep the queue long."""
-    link_bytes_per_second, step_seconds, rate = 12.5e6, 0.05, LinkRate()
-    for step in range(2400):
-        now, bytes_per_second = (
-            step * step_seconds,
-            min(rate.bytes_per_second, link_bytes_per_second / 2),
-        )
-        rate.record_throughput(round(bytes_per_second * step_seconds), step_seconds)
-        rate.update_rate(now, QueueSample(0.5, 0.001, now), 4, is_used=True)
+def simulate_external_flow(end_time, has_leader=True, min_fraction=0.0):
+    """Yield the time, the round trip and a worker's fraction of a link with a buffer of 0.5 s.
 
-    assert rate.bytes_per_second >= link_bytes_per_second / 4
+    Until end_time, another program keeps the buffer full, and takes at least half of the link.
+    min_fraction is what the worker's least windows transfer.
+    """
+    link_bytes_per_second, budget, path, probes = 12.5e6, LinkBudget(), PathHistory(), []
+    rate, round_trip = budget._rate, BASE_SECONDS
+    path.record_round_trip(0.0, BASE_SECONDS)
+    rate.record_throughput(10 * link_bytes_per_second, 10.0)
+    for index in range(1, 2400):
+        now = index * STEP_SECONDS
+        window_seconds = rate.bytes_per_second / link_bytes_per_second
+        window_seconds *= path.sample.base_seconds + rate.target_seconds
+        window_seconds *= link_budget.DRAIN_FACTOR if budget.is_draining else 1.0
+        full_seconds = 0.5 if now < end_time else min(0.5, window_seconds)
+        round_trip = max(BASE_SECONDS, round_trip - STEP_SECONDS, full_seconds)
+        fraction = max(min_fraction, min(0.5 if now < end_time else 1, window_seconds / round_trip))
+        probes.append((now, round_trip))
+        while probes and sum(probes[0]) <= now:
+            path.record_round_trip(*probes.pop(0))
+        budget.update_phase(now, STEP_SECONDS, has_leader)
+        rate.record_throughput(fraction * link_bytes_per_second * STEP_SECONDS, STEP_SECONDS)
+        rate.update_rate(now, path.sample, 4, is_used=not budget.is_draining)
+        yield now, round_trip, fraction
+
+
+def test_transfers_keep_a_part_of_a_link_that_another_program_fills():
+    fractions = [fraction for _, _, fraction in simulate_external_flow(math.inf)]
+
+    # The first seconds, in which the least round trip does not include the queue yet, and all.
+    assert min(fmean(fractions[:300]), fmean(fractions)) > 0.35
+
+
+def test_queue_is_short_again_soon_after_the_other_program_ends():
+    steps = [x for x in simulate_external_flow(30.0) if x[0] > 2 + RESUME_INTERVAL_SECONDS]
+
+    assert max(round_trip for _, round_trip, _ in steps) < EXTERNAL_ROUND_TRIP_SECONDS
+    assert fmean(fraction for _, _, fraction in steps) > 0.95
+
+
+@pytest.mark.parametrize("options", [{"has_leader": False}, {"min_fraction": 0.8}])
+def test_limit_stays_without_a_leader_or_while_the_own_transfers_fill_the_link(
+    monkeypatch, options
+):
+    monkeypatch.setattr(LinkRate, "_remove_limit", remove_limit := mock.Mock())
+
+    list(simulate_external_flow(math.inf, **options))
+
+    remove_limit.assert_not_called()
 
 
 def test_lasting_delay_and_a_single_late_probe_are_no_queue():

@@ -7,6 +7,7 @@ takes no part. Until a queue appears, it limits nothing. See journal/narrow-link
 import asyncio
 import contextlib
 import enum
+import logging
 import math
 import socket
 import time
@@ -20,6 +21,8 @@ from lomara.transport.link_rate import LinkRate
 from lomara.transport.queue_probe import QueueProbe, QueueSample
 from lomara.transport.tcp_info import TcpInfo, read_tcp_info
 
+logger = logging.getLogger(__name__)
+
 # Real seconds between two steps: while transfers are limited, while they are not, and without any.
 LIMITED_STEP_SECONDS = 0.05
 UNLIMITED_STEP_SECONDS = 0.1
@@ -30,6 +33,11 @@ CONGESTED_SECONDS = 2.0  # For which the link counts as congested after an exces
 DRAIN_INTERVAL_SECONDS = 7.0
 DRAIN_SECONDS = 0.3
 DRAIN_FACTOR = 0.25
+# A suspended limit resumes at multiples of this wall time, because any unlimited worker would be
+# another program to the others. It also resumes once the leader has been silent for this long,
+# which a few lost packets do not explain.
+RESUME_INTERVAL_SECONDS = 6 * DRAIN_INTERVAL_SECONDS
+RESUME_SILENCE_SECONDS = 2.0
 MAX_PROBED_NODE_COUNT = 2
 MIN_TRACKED_BYTES = 32 * 1024  # Of a transfer, while nothing is limited.
 MIN_WINDOW_SEGMENT_COUNT = 3  # With fewer, a transfer waits for delayed acknowledgments.
@@ -98,6 +106,8 @@ class LinkBudget:
         self._rate = LinkRate()
         self._probe = QueueProbe()
         self.is_draining = False
+        self._silent_seconds = 0.0  # Of the leader.
+        self._interval_index = 0.0  # Of the wall time, in units of RESUME_INTERVAL_SECONDS.
         self._sample = QueueSample(0.0, 0.0, -math.inf)
         self._transfers: dict[tuple[socket.socket, bool], _Transfer] = {}
         self._weights = {True: 0, False: 0}  # Of those, by is_outgoing.
@@ -155,8 +165,7 @@ class LinkBudget:
                 seconds = LIMITED_STEP_SECONDS if self._rate.is_limited else UNLIMITED_STEP_SECONDS
                 await asyncio.sleep(seconds if self._probe.paths else IDLE_PROBE_SECONDS)
                 previous_time, step_time = step_time, time.monotonic()
-                is_drain_time = time.time() % DRAIN_INTERVAL_SECONDS < DRAIN_SECONDS
-                self.is_draining = is_drain_time or not has_leader()
+                self.update_phase(time.time(), step_time - previous_time, has_leader())
                 self.run_step(step_time, step_time - previous_time)
                 if self._transfers or step_time >= probe_time + IDLE_PROBE_SECONDS:
                     probe_time = step_time
@@ -168,6 +177,15 @@ class LinkBudget:
         finally:
             self._probe.set_addresses([])
             await tasks.close()
+
+    def update_phase(self, wall_time: float, seconds: float, has_leader: bool) -> None:
+        """`seconds` have passed since the last call."""
+        self.is_draining = wall_time % DRAIN_INTERVAL_SECONDS < DRAIN_SECONDS or not has_leader
+        interval_index = wall_time // RESUME_INTERVAL_SECONDS
+        self._silent_seconds = 0.0 if has_leader else self._silent_seconds + seconds
+        if interval_index != self._interval_index or self._silent_seconds > RESUME_SILENCE_SECONDS:
+            self._interval_index = interval_index
+            self._rate.resume_limit()
 
     def run_step(self, now: float, seconds: float) -> None:
         """`seconds` have passed since the last step."""
@@ -185,7 +203,10 @@ class LinkBudget:
         rate.record_throughput(max(byte_counts.values()), seconds)
         if weight and (sample := self._probe.get_sample(now)):
             self._sample = sample
+            was_suspended = rate.is_suspended
             rate.update_rate(now, sample, weight, is_used and not self.is_draining)
+            if rate.is_suspended and not was_suspended:
+                logger.info("another program fills the link, so transfers are not limited")
         rate.release_if_due(now)
         if rate.is_limited:
             for transfer in self._transfers.values():
