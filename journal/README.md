@@ -39,6 +39,7 @@ A file describes the commit that it names, and [the docs](../docs/architecture.m
 - [Where the time goes in `national`](where-the-time-goes-national.md)
 - [The centre at full size, after the changes for speed and overload](full-size-after.md)
 - [A large sum avoids a backlog](sum-backlog.md)
+- [Bursts of sums on full links](sum-bursts.md)
 
 ## The path of an update
 

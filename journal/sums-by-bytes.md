@@ -30,7 +30,7 @@ After a node's loss, packed sums that lack over two dense sizes of copies are co
 | --- | --- |
 | While a site has a sum that is 10 s overdue, a job uses only the workers that have its leases | Each further worker sends its own sums. The leader measures from `ReserveMembers`, so gateways need no new message. |
 | A full site withholds leases, unless no spool of it could hold the update | Uploads to the centre become dense sums. Such a refusal does not defer the job at other sites. |
-| Above a mean standing queue of 10 s at the centre, `quantized` jobs get 10 s over the queue of their entitlement, and at least half | Their bytes at the centre follow their leases. Stopping all grants would idle the link one lease's duration later. Only unit tests have reached this rule. |
+| Above a mean standing queue of 10 s at the centre, `quantized` jobs get 10 s over the queue of their entitlement, and at least half | Their bytes at the centre follow their leases. Stopping all grants would idle the link one lease's duration later. It [now waits for a round](sum-bursts.md). |
 
 Charging each gateway's lease to the centre's credits was not built: a `native` lease adds no bytes there, and the credits of idle workers vary threefold.
 `_find_sum_worker` reads an index of each worker's leases, and no longer visits the site's boxes.

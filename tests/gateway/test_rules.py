@@ -116,6 +116,32 @@ def test_small_sums_of_many_gateways_and_jobs_are_spread(base_version):
     assert max(sum_counts) < (99 if base_version == 5 else 30)
 
 
+@pytest.mark.parametrize("base_version", [5, 4], ids=["current", "superseded"])
+def test_large_quantized_sums_of_jobs_that_are_due_together_are_spread(base_version):
+    gateway_count, jobs = 40, "abcde"
+    sum_counts = Counter()  # By interval of 15 s.
+
+    for index in range(gateway_count):
+        rule = GatewayFlushRule(f"site-{index}", REAL_TIME_CLOCK, 150.0)
+        rule.set_directory(SimpleNamespace(gateways=[None], other_gateway_count=gateway_count - 1))
+        rule.deadlines = dict.fromkeys(jobs, RoundDeadline(300.0, 300.0, 3, False, 5))
+        for job in jobs:
+            ticket = SimpleNamespace(
+                job=job,
+                tasks=(job,),
+                task_ids=(job,),
+                base_version=base_version,
+                sum_key=(job, ()),
+                model=SimpleNamespace(size=150 * 10**6),
+                upload_bytes=10**6,
+                uplink_mbps=10.0,
+                deadline=600.0,
+            )
+            sum_counts[rule.get_hold_seconds(ticket, 0.0, 1) // 15] += 1
+
+    assert max(sum_counts.values()) < 0.3 * gateway_count * len(jobs)
+
+
 def test_round_that_waits_gets_the_update_at_once():
     assert get_send_time(17, deadline=RoundDeadline(0.0, 300.0, 3, False)) == 17
 

@@ -31,10 +31,14 @@ class Consortium(Leader):
         spec = TaskSpec(name="job", tenant="tenant", train_seconds=60, round_seconds=60, **keys)
         info = ModelInfo(UPDATE_BYTES, UPDATE_BYTES // 4, 1.0)
         info.quantized_size = QuantizedSize(UPDATE_BYTES // 4, 10)
+        self.job = self.submit_task(spec, info)
+
+    def submit_task(self, spec, info):
         self.controller.apply(SubmitTask(spec, info, self.create_blob()))
-        self.job = self.state.jobs["job"]
-        if self.job.model_id is None:
-            self.report("a", link.JobComposed("job", self.job.open_round.id, self.create_blob()))
+        job = self.state.jobs[spec.name]
+        if job.model_id is None:
+            self.report("a", link.JobComposed(job.name, job.open_round.id, self.create_blob()))
+        return job
 
     def create_blob(self):
         blob_id = create_blob_id(self.state.time, str(next(self._numbers)))
@@ -134,19 +138,38 @@ def test_withheld_job_leaves_its_boxes_only_to_one_that_cannot_take_its_spool(up
         assert counts["small"] <= 4
 
 
-def test_job_gets_one_lease_while_smaller_updates_hold_its_spool():
-    leader = start_site(gateway_count=1, update_count=20, box_count=10)
-    assert len(leader.collect_grants(2)) == 10
+@pytest.mark.parametrize(("size_factor", "expected_count"), [(9, 1), (15, 5), (20, 5)])
+def test_job_gets_leases_while_smaller_updates_hold_its_spool(size_factor, expected_count):
+    """Only one uses the centre if the spool could hold two of its updates for a sum."""
+    leader = start_site(gateway_count=1, update_count=20, box_count=15)
+    assert len(leader.collect_grants(2)) == 15
     spec = replace(leader.job.spec, name="large", train_seconds=600, round_seconds=600)
-    info = ModelInfo(20 * UPDATE_BYTES, 5 * UPDATE_BYTES, 1.0)
+    info = ModelInfo(size_factor * UPDATE_BYTES, size_factor * UPDATE_BYTES // 4, 1.0)
     leader.controller.apply(SubmitTask(spec, info, leader.create_blob()))
     leader.join_boxes("site/first", 5)
 
     leases = leader.collect_grants(10)
 
     large_leases = [x for x in leases if find_lease(leader.state, x.lease).job == "large"]
-    assert len(large_leases) == 1
-    assert not leader.state.workers[large_leases[0].upload_worker].info.site
+    sites = [leader.state.workers[x.upload_worker].info.site for x in large_leases]
+    assert sites.count("") == expected_count
+
+
+def set_central_queue(leader, queue_seconds):
+    for node in "abc":
+        credits = link.Credits(1000.0, 1e9, 2, queue_seconds)
+        leader.controller.credits.accounts[f"{node}/0"].update_credits(credits)
+
+
+def start_queued_centre(encoding, queue_seconds):
+    leader = start_site(gateway_count=1, update_count=100, box_count=40, encoding=encoding)
+    set_central_queue(leader, queue_seconds)
+    return leader
+
+
+def revoke_leases(leader):
+    leases = [lease_id for box in leader.state.boxes.values() for lease_id in box.leases]
+    leader.report("site/first", *(link.BoxSent(Release(x, "revoked")) for x in leases))
 
 
 @pytest.mark.parametrize(
@@ -156,18 +179,38 @@ def test_job_gets_one_lease_while_smaller_updates_hold_its_spool():
 def test_standing_queue_at_the_centre_limits_the_updates_that_gateways_forward(
     encoding, queue_seconds, expected_count
 ):
-    leader = start_site(gateway_count=1, update_count=100, box_count=40, encoding=encoding)
-    for node in "abc":
-        credits = link.Credits(1000.0, 1e9, 2, queue_seconds)
-        leader.controller.credits.accounts[f"{node}/0"].update_credits(credits)
-    leases = leader.collect_grants(2)
-    leader.report("site/first", *(link.BoxSent(Release(x.lease, "revoked")) for x in leases))
+    leader = start_queued_centre(encoding, queue_seconds)
+    leader.collect_grants(leader.job.spec.round_seconds + 2)
+    revoke_leases(leader)
 
     assert len(leader.collect_grants(8)) == expected_count
 
-    for node in "abc":
-        leader.controller.credits.accounts[f"{node}/0"].credits.queue_seconds = 0.0
+    set_central_queue(leader, 0.0)
     assert len(leader.collect_grants(2)) == 40 - expected_count
+
+
+def test_queue_that_drains_in_every_round_limits_no_lease():
+    leader = start_queued_centre("quantized", 60)
+    for queue_seconds, seconds in [(60, 45), (0, 2), (60, 45)]:
+        set_central_queue(leader, queue_seconds)
+        leader.collect_grants(seconds)
+    revoke_leases(leader)
+
+    assert len(leader.collect_grants(8)) == 40
+
+
+def test_standing_queue_at_the_centre_does_not_limit_a_job_of_small_updates():
+    leader = start_queued_centre("quantized", 60)
+    info = ModelInfo(UPDATE_BYTES // 100, UPDATE_BYTES // 400, 1.0)
+    info.quantized_size = QuantizedSize(UPDATE_BYTES // 400, 10)
+    leader.submit_task(replace(leader.job.spec, name="small"), info)
+    leader.collect_grants(leader.job.spec.round_seconds + 2)
+    revoke_leases(leader)
+
+    leases = leader.collect_grants(8)
+
+    counts = Counter(find_lease(leader.state, lease.lease).job for lease in leases)
+    assert counts == {"job": 10, "small": 30}
 
 
 def test_index_of_leases_follows_the_state():

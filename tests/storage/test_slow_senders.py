@@ -112,6 +112,22 @@ async def test_worker_is_slow_from_an_overdue_store_until_a_probe_is_fast(nodes,
     await blobs.close()
 
 
+@pytest.mark.parametrize(
+    ("node_count", "is_limited", "is_slow"), [(2, True, False), (2, False, True), (3, True, True)]
+)
+async def test_overdue_store_on_a_full_link_is_slowness_only_if_a_node_is_spare(
+    nodes, monkeypatch, node_count, is_limited, is_slow
+):
+    monkeypatch.setattr(node_blobs, "get_transfer_timeout", lambda size: -1.0)
+    monkeypatch.setattr("lomara.transport.link_budget.LinkBudget.is_limited", is_limited)
+    node, names = nodes["node0"], sorted(nodes)[:node_count]
+    node.directory.workers = [x for x in node.directory.workers if x.node in names]
+
+    await node.blobs.store(DATA, 0.0, "job")
+
+    assert bool(node.blobs.get_health().slowness) == is_slow
+
+
 @pytest.mark.parametrize("overdue_bytes", [1, 10**6, 20 * 10**6, 10**9, 10**10])
 async def test_probe_needs_the_overdue_rate_for_long_enough_to_hide_latency(nodes, overdue_bytes):
     blobs = nodes["node0"].blobs

@@ -7,6 +7,8 @@ import pytest
 from lomara.config import load_node_config
 from lomara.deployment.initialize import create_cluster, plan_nodes
 from lomara.protocol.link import WorkerInfo
+from lomara.protocol.placement import rank_workers
+from lomara.protocol.values import Blob
 from lomara.storage.peers import BlobPeers, create_blob
 
 HEDGE_SECONDS = 0.01
@@ -35,4 +37,27 @@ async def test_slow_link_starts_one_spare_for_each_node_that_may_fail(
     blob = await peers.store(create_blob(0.0, "", 1), memoryview(b"x"), workers, copy_count, "job")
 
     assert len(blob.nodes) >= copy_count
+    assert len(addresses) == expected_count
+
+
+@pytest.mark.parametrize(("is_limited", "expected_count"), [(False, 1), (True, 4)])
+async def test_large_copies_on_a_full_link_use_all_workers_of_the_same_node(
+    tmp_path, monkeypatch, is_limited, expected_count
+):
+    monkeypatch.setattr("lomara.transport.link_budget.LinkBudget.is_limited", is_limited)
+    cluster = create_cluster(tmp_path / "cluster", plan_nodes(1))
+    peers = BlobPeers(load_node_config(cluster.get_node_directory("node0")))
+    names = [f"{node}/{index}" for node in "abc" for index in range(4)]
+    workers = [WorkerInfo(name, name[0], "", "", name, 0) for name in names]
+    addresses = set()
+
+    async def put_blob(address, *_):
+        addresses.add(address)
+
+    monkeypatch.setattr(peers.client, "put_blob", put_blob)
+
+    for index in range(40):
+        await peers.store(Blob(str(index), "", 10**8, []), memoryview(b""), workers, 1, "job")
+
+    assert {address[0] for address in addresses} == {rank_workers("job", names)[0][0]}
     assert len(addresses) == expected_count

@@ -12,10 +12,11 @@ from lomara.protocol.link import Directory, RoundDeadline
 from lomara.protocol.values import BYTES_PER_MEGABIT
 
 # Gateways' send times differ by as long as a sum from each takes at this rate, in cluster seconds,
-# and at most by the interval between two send times.
-SPREAD_BYTES_PER_SECOND = 100e6
+# and at most by the interval between two send times. Several large jobs that are due together share
+# the centre's links. See journal/sum-bursts.md.
+SPREAD_BYTES_PER_SECOND = 33e6
 # And by this many real seconds for each gateway and job, since a small sum also costs a request,
-# fsynced copies and a commit. It widens the limit of SUPERSEDED_HOLD_FACTOR too.
+# fsynced copies and a commit.
 SPREAD_SECONDS_PER_SUM = 0.001
 MIN_INTERVAL_FRACTION = 0.25
 # Real time. A sum is sent this many times its job's recent delivery time before it is needed.
@@ -26,7 +27,8 @@ _DELIVERY_DECAY = 0.75
 # The measured speed of addition covers about this many bytes.
 _ADDITION_HISTORY_BYTES = 4e9
 # Until its receipt, an update keeps its box from training a later version of the task. Once there
-# is one, it waits at most this many times its upload's duration. See journal/gateway-hold.md.
+# is one, it waits at most this many times its upload's duration, and its gateway's part of the
+# spread, since a version reaches all gateways at once. See journal/gateway-hold.md.
 SUPERSEDED_HOLD_FACTOR = 2.0
 
 
@@ -148,7 +150,8 @@ class GatewayFlushRule(FlushRule):
         seconds = min(send_times, default=now) - now
         if any(ticket.base_version < deadline.latest_version for deadline in deadlines):
             upload_seconds = ticket.upload_bytes / (ticket.uplink_mbps * BYTES_PER_MEGABIT)
-            return min(seconds, SUPERSEDED_HOLD_FACTOR * upload_seconds + phase * overhead_seconds)
+            offset_seconds = phase * min(spread_seconds, self._max_hold_seconds)
+            return min(seconds, SUPERSEDED_HOLD_FACTOR * upload_seconds + offset_seconds)
         return seconds
 
     def is_closed(self, ticket: Ticket) -> bool:

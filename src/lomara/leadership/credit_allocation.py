@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Callable, Collection
+from itertools import compress
 from statistics import fmean
 
 import numpy as np
@@ -32,10 +33,14 @@ CORRECTION_EXPONENT = 6
 MAX_CORRECTION = 2.0
 # The others leave room for its mean, so its bursts need this much beyond the workers' time credits.
 BURST_OVERDRAFT = 0.2
-# Above this mean standing queue of the centre's workers, in real seconds, gateways' sums exceed the
-# centre's credits. Their leases are then limited in proportion to the queue, down to this fraction.
+# If the mean queue of the centre's workers stays above these real seconds for a round, gateways'
+# sums exceed the centre's credits. Their leases are then limited in proportion to the queue, down
+# to this fraction. See journal/sum-bursts.md.
 MAX_CENTRAL_QUEUE_SECONDS = 10.0
 MIN_CENTRAL_FRACTION = 0.5
+MAX_BURST_PERIOD_SECONDS = 300.0  # Cluster seconds. Gateways send several sums in a longer round.
+# A job whose leases upload less than this fraction of the mean lease's rate is not limited.
+MIN_LIMITED_COST_FRACTION = 0.25
 _MAX_LEVEL = 64.0
 _BISECTION_COUNT = 24
 
@@ -57,6 +62,7 @@ class CreditAllocator:
         self._limited_times: dict[str, float] = {}  # The latest, by job name.
         self._mean_counts: dict[str, float] = {}  # Of running leases in about one round.
         self._refresh_time = -math.inf
+        self._queue_start_time = math.inf  # Since when the centre's queue has been too long.
         self.lease_limits: dict[str, int] = {}  # By job name.
         self.resource: ServerResource | None = None  # The one that limits the fleet.
 
@@ -153,21 +159,31 @@ class CreditAllocator:
     def _limit_forwarded_updates(self, workers: Collection[Worker]) -> None:
         """Gateways forward `quantized` updates, so those cost the centre by their number.
 
-        Fewer leases of another encoding would make its sums no fewer and no smaller.
+        Fewer leases of another encoding would make its sums no fewer and no smaller. A limit takes
+        effect a lease and a hold later, so it cannot shorten a queue that drains in every round.
         """
         state, accounts = self._state, self._ledger.accounts
         queues = [accounts[x.info.name].credits.queue_seconds for x in workers if not x.info.site]
         if not 0 < len(queues) < len(workers) or fmean(queues) <= MAX_CENTRAL_QUEUE_SECONDS:
+            self._queue_start_time = math.inf
             return
+        self._queue_start_time = min(self._queue_start_time, state.time)
         jobs = [job for job in state.list_active_jobs() if job.spec.encoding == "quantized"]
         counts = np.array([self._ledger.get_running_count(job.name) for job in jobs], dtype=float)
         entitled_counts = self._compute_entitled_counts(jobs, counts)
-        if not entitled_counts.any():
+        lease_rates = np.array([self._ledger.get_lease_rates(job)[0] for job in jobs])
+        costs = lease_rates * [job.expected_upload_bytes for job in jobs]
+        if not (byte_rates := entitled_counts * costs).any():
             return
-        costs = np.array([self._ledger.get_lease_rates(job)[1] for job in jobs])
+        periods = [min(job.spec.round_seconds, MAX_BURST_PERIOD_SECONDS) for job in jobs]
+        if state.time < self._queue_start_time + np.average(periods, weights=byte_rates):
+            return
         fraction = max(MIN_CENTRAL_FRACTION, MAX_CENTRAL_QUEUE_SECONDS / fmean(queues))
-        capacity = fraction * float(costs @ entitled_counts)
-        _, limits = _divide_capacity(costs, entitled_counts, np.full(len(jobs), math.inf), capacity)
+        min_cost = MIN_LIMITED_COST_FRACTION * byte_rates.sum() / entitled_counts.sum()
+        is_costly = costs >= min_cost
+        # The other jobs' shares would otherwise correct the limits away.
+        jobs = list(compress(jobs, is_costly))
+        limits = fraction * self._compute_entitled_counts(jobs, counts[is_costly])
         for job, limit in zip(jobs, limits.tolist(), strict=True):
             if limit < self.lease_limits.get(job.name, math.inf):
                 self.lease_limits[job.name], self.resource = max(1, round(limit)), "bytes"

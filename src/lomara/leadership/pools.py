@@ -72,14 +72,15 @@ class WorkerPools:
         return self._central_router.choose_worker(job, uplink_mbps, box.worker, is_training)
 
     def is_limited_by_site(self, job: Job, box: Box) -> bool:
-        """Whether the box waits for its gateways' spools, because one can hold the job's update.
+        """Whether the box waits for its gateways' spools, because one can sum the job's updates.
 
         The centre is sized for sums, and a full spool often means that it is already too slow.
         A job's only lease at the site does not wait, because smaller updates can starve it.
         """
         router = self._find_site_router(box)
         workers = router.pool.values() if router else ()
-        if not any(job.upload_bytes <= worker.info.spool_bytes for worker in workers):
+        # A sum of one update costs the centre as much as its upload.
+        if not any(2 * job.upload_bytes <= worker.info.spool_bytes for worker in workers):
             return False
         return any(not job.leases.keys().isdisjoint(worker.boxes.keys()) for worker in workers)
 

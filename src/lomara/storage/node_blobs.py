@@ -46,6 +46,7 @@ from lomara.storage.peers import (
 )
 from lomara.storage.shared_cache import SharedCache
 from lomara.storage.write_monitor import WriteMonitor
+from lomara.transport.link_budget import LINK_BUDGET
 
 logger = logging.getLogger(__name__)
 
@@ -210,6 +211,8 @@ class NodeBlobs:
         `blob` is the result of describe_blob, if the caller has already named the data.
         """
         max_seconds, start_time = get_transfer_timeout(len(data)), time.monotonic()
+        if self._is_queue_shared():
+            max_seconds = math.inf
         try:
             with self.hold_horizon(cluster_time), self._slowness.track_operation(max_seconds):
                 blob = await self._store_copies(data, cluster_time, key, is_urgent, blob, patch)
@@ -221,6 +224,13 @@ class NodeBlobs:
                 self._overdue_bytes = max(self._overdue_bytes, len(data))
         self._failures.record_success()
         return blob
+
+    def _is_queue_shared(self) -> bool:
+        """Whether a link is full, and every copy needs every node, so an exclusion cannot help."""
+        if not LINK_BUDGET.is_limited:
+            return False
+        directory = self._get_directory()
+        return len({worker.node for worker in directory.workers}) <= directory.copy_count
 
     async def _store_copies(
         self,

@@ -18,7 +18,7 @@ from lomara.core.compatibility import reads_fetch_priority
 from lomara.protocol.copies import CopyRule
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.link import MIN_PEER_TIMEOUT_SECONDS, WorkerInfo
-from lomara.protocol.placement import rank_workers
+from lomara.protocol.placement import HANDSHAKE_BYTES, rank_workers
 from lomara.protocol.tensors import create_hasher
 from lomara.protocol.values import Blob, create_blob_id
 from lomara.storage.copy_plan import CopyPlan
@@ -156,10 +156,18 @@ class BlobPeers:
         workers: Collection[WorkerInfo],
         *,
         get_cost: Callable[[str], float] = lambda node: 0.0,
+        worker_key: str | None = None,
     ) -> list[WorkerInfo]:
-        """Order by: no recent failure, one per node, this node, its cost, then rank for `key`."""
+        """Order by: no recent failure, one per node, this node, its cost, then rank for `key`.
+
+        With worker_key, `key` ranks only the nodes, and worker_key the workers of each.
+        """
         by_name = {worker.name: worker for worker in workers}
         ranked = [by_name[name] for name in rank_workers(key, by_name)]
+        if worker_key is not None:
+            nodes = [worker.node for worker in ranked]
+            ranked = [by_name[name] for name in rank_workers(worker_key, by_name)]
+            ranked.sort(key=lambda worker: nodes.index(worker.node))
         now = time.monotonic()
         penalized = {name for name, end_time in self._penalty_end_times.items() if end_time > now}
         first_by_node = {
@@ -208,7 +216,15 @@ class BlobPeers:
         costs = self._last_seconds_per_byte if stripe_count else {}
         if patch:
             costs = costs | dict.fromkeys(patch.base.nodes, 0.0)
-        order = partial(self.order_workers, key, get_cost=lambda node: costs.get(node, math.inf))
+        # A full link is divided by workers, so one worker would receive the job's copies more
+        # slowly than all of this node's receive its sums. See journal/sum-bursts.md.
+        is_spread = LINK_BUDGET.is_limited and blob.size >= HANDSHAKE_BYTES and not is_urgent
+        order = partial(
+            self.order_workers,
+            key,
+            get_cost=lambda node: costs.get(node, math.inf),
+            worker_key=blob.id if is_spread else None,
+        )
         rule = CopyRule(copy_count, zones or {})
         plan = CopyPlan(rule, order(workers), order(fallback_workers), excluded_nodes)
 
