@@ -4,6 +4,9 @@
 Do three central machines with links of 2 Gbit/s keep their quorum, their gateways' boxes and a publish lag of 10 s when `consortium` loses a zone?
 One machine carries neither fleet, and has no link to fill. The smallest clusters are those of the earlier tables: 34 machines of 8 cores for `national`, and 18 for `consortium`.
 
+**The questions for the last run of `consortium`.** Do [spread sums and a later limit](sum-bursts.md) keep the share and 95,000 updates an hour on two links of 2 Gbit/s? They did.
+Does that code on uncapped links still reach the 99,147 of `8e513718`? It reached that on the capped ones, so the uncapped run was not made.
+
 ## Before and after
 
 Each figure is from one run, on virtual machines that differ between runs, so small differences mean nothing. Bold figures miss their target. Lags are real seconds, as the driver read them.
@@ -21,29 +24,28 @@ Each figure is from one run, on virtual machines that differ between runs, so sm
 | Promises | All kept | All others kept | All kept, over 7,057,336 leases | All others kept, over 6,849,677 |
 | CPU ms a receipt: cells' leaders / followers / workers | | 0.72 / 0.53 / 4.06 | 0.60 / 0.29 / 2.58 | 0.64 / 0.33 / 3.27 |
 
-| `consortium` on three machines | [Before 0.5.0](full-size.md#three-machines-and-nine) | [`8e513718`](where-the-time-goes.md) | `628c0522` | `85092252` |
-| --- | --- | --- | --- | --- |
-| Links, MB/s; workers on each | 250 | 360 to 600; 4 | Capped at 250; 4 | Capped at 250; 8 |
-| `updates_per_hour`; the target is 95,000 | Collapsed | 99,147 | **68,360** | **88,825** |
-| `worst_share`; `worst_useful_share`, whose target is 0.94 | **0.51** | 0.966; 0.958 | **0.620**; **0.614** | **0.850**; **0.834** |
-| Longest lag before and after the loss | | 4.8; **22** | **27**; **59** | **11.8**; **24** |
-| Leaders lost besides the killed one | Again and again | 4 | None | None |
-| etcd's leader stepped down, with the drain | | | **18** times | **3** times |
-| Longest gap in commits before the drain, s | | 10 | 4.2 | 1.9 |
-| Traced updates that bypassed their gateway | | | None | None |
-| Every task published, and no acknowledged update was lost | | Yes | Yes, over 386,199 leases | Yes, over 491,657 |
+| `consortium` on three machines | [Before 0.5.0](full-size.md#three-machines-and-nine) | [`8e513718`](where-the-time-goes.md) | `628c0522` | `85092252` | [Spread sums](sum-bursts.md) |
+| --- | --- | --- | --- | --- | --- |
+| Links, MB/s; workers on each | 250 | 360 to 600; 4 | Capped at 250; 4 | Capped at 250; 8 | Capped at 250; 8 |
+| `updates_per_hour`; the target is 95,000 | Collapsed | 99,147 | **68,360** | **88,825** | 99,453 |
+| `worst_share`; `worst_useful_share`, whose target is 0.94 | **0.51** | 0.966; 0.958 | **0.620**; **0.614** | **0.850**; **0.834** | 0.971; 0.957 |
+| Longest lag before and after the loss | | 4.8; **22** | **27**; **59** | **11.8**; **24** | 3.5; **11.5** |
+| Leaders lost besides the killed one | Again and again | 4 | None | None | None |
+| etcd's leader stepped down, with the drain | | | **18** times | **3** times | **Once**, in the drain |
+| Longest gap in commits before the drain, s | | 10 | 4.2 | 1.9 | 1.7 |
+| Traced updates that bypassed their gateway | | | None | None | None |
+| Every task published, and no acknowledged update was lost | | Yes | Yes, over 386,199 leases | Yes, over 491,657 | Yes, over 527,411 |
 
-No run had the earlier code on these capped machines, or this code on faster links. The last two columns differ in [the backlog query](sum-backlog.md), in five other fixes, in the workers and in the machines, so its own gain is not isolated.
-Nine machines of 0.5.0 had 100,051 updates an hour and a useful share of 0.956, and were not run again. The later change of a small update's hold (16.52) was in no run.
+The last run's survivors lost 0.4 and 0.5 cores to other tenants, against 0.8 and 1.0 in the run before, so part of its shorter lags may be the machines'. Its driver and eight of its fleet machines had 4 cores. It had the first version of [the suspension](narrow-links.md#another-programs-queue), which never applied.
+No run had the earlier code on these capped machines, or this code on faster links. `628c0522` and `85092252` differ in [the backlog query](sum-backlog.md), in five other fixes, in the workers and in the machines, so its own gain is not isolated.
+Nine machines of 0.5.0 had 100,051 updates an hour and a useful share of 0.956, and were not run again. The later change of a small update's hold (16.52) was only in the last run of `consortium`.
 
 ## What stands in the way
 
-1. **Two links of 2 Gbit/s are too few for the bursts of `consortium`.** Two copies of the 186 MB/s of uploads are 76% of both links on average. But the five large tasks' sums arrive together:
-   before the loss, the centre received 645 MB/s for 30 s, and two links carry 488. After it, the busier link was at about 90% for 30 s at a time, and sums waited up to 105 s for memory.
-   The leader then halved the leases twice, for about 90 and 70 s, which is the 14% of the slots' time without a lease. In between, the links were about half idle. Sums that are spread over their round, or a gentler limit, might fit.
-2. **Its longest lags are the reducer's additions and the copies.** Two small rounds that were due 130 s after the loss waited 21 s for earlier additions on one survivor. The slowest large round, of 17.9 s, spent 12 s in its reduction and copies, and 3.8 s in a seal.
-   Before the loss, the 11.6 s of a 200 MB model were 3.3 s of additions, 2.6 s of reduction, 2.4 s of optimizer and 2.8 s of copies, against a limit of 2.1 s.
-3. **etcd still elects on a full link,** although the leader outlasts it. Round trips between the survivors were under 300 ms around the two elections before the drain. In the first run, one survivor's busy connections had retransmitted hundreds of segments each, so we suspect lost packets, which the link budget does not see.
+1. **Two links of 2 Gbit/s carry `consortium` with little to spare.** The survivors received 187 and 192 MB/s on average, of 247, and the busier one over 225 for two minutes after the loss.
+2. **One round of `consortium` misses the lag, with 11.5 s.** It was due 26 s after the loss. Its 200 MB model took 1.7 s of additions, 3.5 s of reduction between the survivors, 0.85 s of optimizer and 3.9 s of copies, on links that repairs and sums filled. The limit is 2.1 s.
+   Two other large rounds of that moment took 8.3 and 7.7 s, and no later one before the drain over 4.3 s.
+3. **etcd elected once without a fault,** 150 s into the drain, and the leader outlasted it. The cause is unknown. In the first run, one survivor's busy connections had retransmitted hundreds of segments each, so we suspect lost packets, which the link budget does not see.
 4. **`national` on three coordinators is within 3% of its rate, and 0.5 s of its lag.** From the kill to the end it granted 9,476 leases a second, of which about 2% vanish with their boxes. The reconnection costs a fifth of the receipts for 110 s.
    The longest lags are in the kill and the cut-off, when one survivor uses over 7 of its 8 cores, and its leaders wait for one. 85% to 92% of a lag is still the cells' parts.
 5. **Five coordinators carry 12,600 between the faults, but not through them.** They had 12,775 receipts a second from the restart to the end of the cut-off. Their machines had idle cores, but each cell's leader ran 81% of the time, and the workers waited for a core up to 37% of it.
@@ -63,7 +65,7 @@ Nine machines of 0.5.0 had 100,051 updates an hour and a useful share of 0.956, 
 
 **The first run, of `628c0522`, was throttled before any fault.** We had expected the links to be the limit. But the slowest machine, from which other tenants took 2.3 cores, got most of the sums, and they waited up to 154 s there.
 The traced sums' waits for memory added up to 192, 69 and 2,973 s on the three machines, and 22% of the slots had no lease. In the second run they were 0, 0 and 38 s, and 1.1%. Its two survivors' cores were as slow, but less was stolen.
-After the loss, the first run's survivors received only 134 and 130 MB/s. The tables are of the second run.
+After the loss, the first run's survivors received only 134 and 130 MB/s. The next three tables are of the second run.
 
 | | Before | After |
 | --- | --- | --- |
@@ -122,6 +124,38 @@ A round of a smaller model:
 |  | after | 34 | 0.03 | 0.63 / 2.5 / 6.5 / 7.5 | *peer* 61, sending 19, disk 10, *connection* 4, *other* 3 | *peer* 76, *connection* 16, sending 5 |
 | due to published | before | 24 | 0.08 | 1.5 / 2.7 / 4.7 / 5.2 | computing 31, *leader* 26, *peer* 19, sending 14, disk 6 | computing 64, *shared* 13, *leader* 12, disk 5, sending 4 |
 |  | after | 34 | 0.06 | 3.2 / 8.9 / 22.9 / 23.2 | *leader* 26, *peer* 17, *shared* 16, computing 16, *thread* 8, sending 6, disk 4, *connection* 4 | *shared* 88, *leader* 6 |
+
+### With spread sums
+
+| | Before | After |
+| --- | --- | --- |
+| Receipts a second | 398 | 424 |
+| Online slots: training / without a lease, % | 97.4 / 1.1 | 97.0 / 1.3 |
+| Each machine's cores: used / stolen | 2.2 / 0.3, 2.1 / 0.6, 2.7 / 0.3 | 3.4 / 0.4, 3.3 / 0.5 |
+| Each machine receives, of about 247 MB/s | 136, 130, 92 | 187, 192 |
+
+| Phase | Loss | Count | Limit, s | Half / 90% / 99% / last, s | Up to the 90%, in % | The slowest 1%, in % |
+| --- | --- | --- | --- | --- | --- | --- |
+| A lease's grant | before | 47,181 | 0.02 | 0.03 / 0.06 / 0.14 / 0.37 | *leader* 100 | *leader* 100 |
+|  | after | 65,505 | 0.02 | 0.09 / 0.19 / 0.35 / 0.86 | *leader* 100 | *leader* 100 |
+| Its hold | before | 44,109 | 0.00 | 25.6 / 83.1 / 138 / 150 | *timer* 99 | *timer* 100 |
+|  | after | 66,130 | 0.00 | 24.1 / 77.2 / 134 / 150 | *timer* 99 | *timer* 100 |
+| Its copies | before | 43,836 | 0.05 | 0.81 / 8.0 / 22.8 / 32.6 | *peer* 47, sending 24, computing 16, *leader* 12 | computing 78, sending 11, *peer* 10 |
+|  | after | 65,042 | 0.05 | 1.5 / 15.7 / 37.8 / 69.1 | *peer* 57, sending 18, *leader* 12, computing 12 | *peer* 63, computing 19, sending 15 |
+| Its commit | before | 43,826 | 0.03 | 0.23 / 0.61 / 4.3 / 290 | *leader* 100 | *offline box* 100 |
+|  | after | 64,881 | 0.03 | 0.38 / 0.91 / 42.2 / 291 | *leader* 100 | *offline box* 100 |
+| A large round's partial sums | before | 7 | 0.00 | 0.00 / 0.01 / 0.01 / 0.01 | *other* 46, *peer* 38, *shared* 8, disk 8 | computing 88, disk 12 |
+|  | after | 12 | 0.00 | 0.04 / 1.7 / 2.8 / 2.9 | computing 83, disk 16 | *peer* 73, computing 15, disk 13 |
+| Its reduction | before | 7 | 0.49 | 0.04 / 0.35 / 0.75 / 0.80 | disk 100 | sending 93, computing 6 |
+|  | after | 12 | 0.55 | 0.05 / 1.1 / 3.2 / 3.5 | disk 98 | sending 97 |
+| Its optimizer | before | 7 | 0.02 | 0.67 / 0.87 / 0.90 / 0.90 | computing 100 | computing 100 |
+|  | after | 12 | 0.02 | 0.42 / 0.84 / 1.0 / 1.1 | computing 100 | computing 100 |
+| Its copies | before | 7 | 0.74 | 0.96 / 1.6 / 1.6 / 1.6 | sending 76, *peer* 16, disk 7 | sending 88, *peer* 6, disk 5 |
+|  | after | 12 | 0.85 | 2.0 / 3.8 / 6.5 / 6.8 | sending 74, *peer* 20, disk 4 | sending 87, *peer* 12 |
+| From due to published | before | 7 | 1.2 | 2.2 / 2.8 / 3.1 / 3.1 | sending 41, computing 29, *leader* 19, *peer* 7, disk 4 | sending 46, computing 30, *leader* 17, disk 4, *peer* 3 |
+|  | after | 12 | 1.4 | 3.9 / 8.2 / 10.4 / 10.6 | sending 39, computing 21, *leader* 17, *peer* 16, disk 6 | sending 62, computing 24, *leader* 7, *peer* 4 |
+| The same of a smaller model | before | 24 | 0.08 | 0.58 / 1.3 / 2.3 / 2.3 | *leader* 43, sending 19, computing 16, *peer* 13, disk 7 | *peer* 62, sending 14, *leader* 11, computing 9 |
+|  | after | 34 | 0.05 | 1.1 / 1.7 / 1.9 / 2.0 | *leader* 43, *peer* 27, sending 15, computing 10 | sending 41, *leader* 22, computing 13, *peer* 11, *shared* 5, *connection* 5 |
 
 ## `national` on three coordinators
 
