@@ -37,7 +37,6 @@ The testers, all models, had no time for these. None was repeated with a control
 - An action that a leader applied just before it lost its quorum commits up to 10 s later. The CLI gives up after 8 s with `no_quorum`, and only `docs/api.md` says that the action may still take effect.
 - Under another program's lasting queue, the link budget's least rate decays with the peak throughput, in a model to 20 kB/s. [Real runs](narrow-links.md#independent-tests) did not get there.
 - The seeded clusters' probes never return `RESPONSIVE` or `CLOSED`, so no seed covers the longer wait for a leader that answers.
-- A drained node that still runs causes needless handovers of cells.
 - A gateway keeps old send times and cached models after a restore. Its copies of held updates from memory are not counted in its spool's budget.
 - The blob ports have no check of the cell, so a shifted `--base-port` may reach another cell's worker.
 - `--unset tensor_order` keeps the recorded order.

@@ -24,6 +24,13 @@ def test_leader_yields_only_to_a_coordinator_that_has_caught_up(is_lagging):
     assert is_handover_useful(CONFIG, ["b", "b", "c"], followers) != is_lagging
 
 
+@pytest.mark.parametrize("draining_node", ["a", "c"])
+def test_leader_yields_no_cell_to_spread_the_load_over_a_draining_node(draining_node):
+    followers = {"a": False, "c": False}
+
+    assert not is_handover_useful(CONFIG, ["b", "b", "c"], followers, [draining_node])
+
+
 @pytest.mark.parametrize("has_resigned", [False, True])
 @pytest.mark.parametrize("is_draining", [False, True])
 async def test_leader_yields_to_a_coordinator_that_is_passive_only_for_its_resignation(

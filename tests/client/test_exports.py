@@ -4,12 +4,14 @@ from types import SimpleNamespace
 from unittest import mock
 
 import numpy as np
+import pytest
 from support.events import read_events
 
 from lomara.client import Client, TaskSpec
 from lomara.client.models import Model, encode_model
 from lomara.protocol.api import VersionInfo
 from lomara.protocol.tensors import compute_digest, view_tensors
+from lomara.testing.api_cluster import create_spec
 
 WALL_TIME = 1.7e9
 
@@ -68,3 +70,59 @@ def test_changing_a_pulled_models_arrays_does_not_change_its_file():
     model.to_numpy()["weight"] *= 2
 
     assert compute_digest(model.content) == model.digest
+
+
+def create_client_with_versions(numbers):
+    client, spec = Client.__new__(Client), create_spec("study")
+    versions = [
+        VersionInfo("study", x, "", 1, True, 1, 5.0, 5.0, "", "", {"loss": x / 2}, {}, 0)
+        for x in numbers
+    ]
+    detail = mock.Mock(id="a" * 32, tenant="t", status="finished", latest=versions[-1])
+    detail.configure_mock(name="study", spec=spec, best_version=None, parent=None, changes=[])
+    detail.configure_mock(is_evaluating=False, undecided_versions=[], running_count=0)
+    client._get_root_task = client.get_task = lambda _: detail
+    client.list_versions = lambda _, since=-1: [x for x in versions if x.number > since]
+    client.get_status = lambda: SimpleNamespace(time_scale=1.0, cluster_time=6.0)
+    return client
+
+
+# The cluster keeps an old best version's record, and drops the others.
+SUCCESSIVE_LISTINGS = ([0, 1, 2, 3], [1, 3, 4], [1, 4, 5])
+
+
+def test_export_keeps_the_steps_that_the_cluster_has_dropped(tmp_path):
+    for numbers in SUCCESSIVE_LISTINGS:
+        create_client_with_versions(numbers).export_tensorboard("study", tmp_path)
+
+    (path,) = (tmp_path / "study").iterdir()
+    points = [
+        (event.step, value.simple_value)
+        for event in read_events(path)
+        for value in event.summary.value
+        if value.tag == "training/loss"
+    ]
+    assert points == [(number, number / 2) for number in range(6)]
+
+
+@pytest.mark.slow
+def test_mlflow_export_keeps_the_steps_that_the_cluster_has_dropped(tmp_path, monkeypatch):
+    mlflow = pytest.importorskip("mlflow")
+    monkeypatch.chdir(tmp_path)
+    uri = f"sqlite:///{tmp_path}/mlflow.db"
+    for numbers in SUCCESSIVE_LISTINGS:
+        run_id = create_client_with_versions(numbers).export_mlflow("study", uri)
+
+    history = mlflow.MlflowClient(uri).get_metric_history(run_id, "training/loss")
+    assert sorted((x.step, x.value) for x in history) == [(x, x / 2) for x in range(6)]
+
+
+def test_watcher_is_told_of_versions_that_the_cluster_has_dropped():
+    warnings = []
+
+    versions = create_client_with_versions([1, 4, 5]).watch_task(
+        "study", on_warning=warnings.append
+    )
+
+    assert [version.number for version in versions] == [1, 4, 5]
+    assert warnings == ["study: the cluster no longer has the records of versions 2 to 3"]

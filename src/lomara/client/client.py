@@ -399,8 +399,8 @@ class Client:
         """Yield each version above `since` once, in order, until the task has ended.
 
         on_warning is told once of each rejected box, each type of failed lease, and each round that
-        is overdue with no lease running. Raises TimeoutError if the task has not ended after
-        timeout_seconds.
+        is overdue with no lease running, and of versions whose records were dropped. Raises
+        TimeoutError if the task has not ended after timeout_seconds.
         """
         start_time = time.monotonic()
         reported_keys: set[str | int] = set()
@@ -412,6 +412,11 @@ class Client:
                 versions = self.list_versions(task, since)
                 _check_same_task(self._get_root_task(task), task_id)
                 for version in versions:
+                    if version.number > since + 1:
+                        on_warning(
+                            f"{task}: the cluster no longer has the records of versions "
+                            f"{since + 1} to {version.number - 1}"
+                        )
                     since = version.number
                     yield version
             if _has_ended(detail):

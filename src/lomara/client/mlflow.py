@@ -5,7 +5,7 @@ from collections.abc import Callable, Sequence
 
 import msgspec
 
-from lomara.client.tensorboard import list_scalars
+from lomara.client.tensorboard import Point, list_points
 from lomara.protocol.api import TaskDetail, VersionInfo
 from lomara.protocol.comparison import list_settings
 from lomara.protocol.errors import LomaraError
@@ -32,11 +32,6 @@ def write_run(
     def get_milliseconds(version: VersionInfo) -> int:
         return round(1000 * get_wall_time(version))
 
-    metrics = [
-        mlflow.entities.Metric(tag, value, get_milliseconds(version), version.number)
-        for version in versions
-        for tag, value in list_scalars(version).items()
-    ]
     parameters = [mlflow.entities.Param(*item) for item in _list_parameters(task).items()]
     try:
         client = mlflow.MlflowClient(tracking_uri)
@@ -44,7 +39,18 @@ def write_run(
         experiment_id = found.experiment_id if found else client.create_experiment(experiment)
         query = f"tags.lomara_task = '{_get_task_key(task)}'"
         earlier_runs = client.search_runs([experiment_id], query)
-        start_time = get_milliseconds(versions[0])
+        exported_points = (
+            Point(metric.step, tag, metric.value, metric.timestamp / 1000)
+            for run in earlier_runs
+            if len(versions) <= versions[-1].number  # Otherwise the cluster has every record.
+            for tag in run.data.metrics
+            for metric in client.get_metric_history(run.info.run_id, tag)
+        )
+        metrics = [
+            mlflow.entities.Metric(x.tag, x.value, round(1000 * x.wall_time), x.step)
+            for x in list_points(versions, get_wall_time, exported_points)
+        ]
+        start_time = min([get_milliseconds(versions[0]), *(x.timestamp for x in metrics)])
         run_id: str = client.create_run(
             experiment_id, start_time, _list_tags(task), task.name
         ).info.run_id

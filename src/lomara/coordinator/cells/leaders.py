@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import math
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Collection
 
 from lomara.config import NodeConfig
 from lomara.consensus.cuts import read_heads
@@ -24,12 +24,18 @@ MIN_HANDOVER_SECONDS = 30.0
 MAX_HANDOVER_SECONDS = 3600.0
 
 
-def is_handover_useful(config: NodeConfig, leaders: list[str], followers: dict[str, bool]) -> bool:
+def is_handover_useful(
+    config: NodeConfig,
+    leaders: list[str],
+    followers: dict[str, bool],
+    draining_nodes: Collection[str] = (),
+) -> bool:
     """Whether this node leads too many of the logs, and the cell's first choice is at the head.
 
     `followers` says whether each one lags.
     """
     names = [node.name for node in config.cluster.coordinators]
+    followers = {name: x for name, x in followers.items() if name not in draining_nodes}
     max_count = math.ceil(len(leaders) / (len(followers) + 1))
     is_overloaded = leaders.count(config.name) > max_count
     return is_overloaded and followers.get(list_preferred_leaders(names, config.cell)[0]) is False
@@ -49,7 +55,8 @@ async def hand_over_to_preferred_leader(
                 continue
             with contextlib.suppress(LomaraError):
                 leaders = [head.leader for head in await read_heads(client, cell_count)]
-                if is_handover_useful(config, leaders, await list_followers()):
+                followers, state = await list_followers(), driver.controller.state
+                if is_handover_useful(config, leaders, followers, state.draining_nodes):
                     useful_seconds = previous_seconds + CHECK_INTERVAL_SECONDS
             if time.monotonic() > reset_time:
                 timeout.reset()
