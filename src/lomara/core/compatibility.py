@@ -58,6 +58,11 @@ def releases_moved_contributors(state: ClusterState) -> bool:
     return _has_version_5(state)
 
 
+def ends_pooled_moves(state: ClusterState) -> bool:
+    """Whether a site's move revokes the held updates that can enter no sum."""
+    return _has_version_5(state)
+
+
 def keeps_reopened_metrics(state: ClusterState) -> bool:
     """Whether each sum has the training metrics of its updates, for a reopened round."""
     return _has_version_5(state)

@@ -20,6 +20,7 @@ class Cause(NamedTuple):
 
 PAUSED = Cause("paused", "", "are at a paused site")
 OUTSIDE_HOURS = Cause("outside_hours", "", "are at a site outside its hours")
+MOVING = Cause("moving", "", "are at a site that is moving to another cell")
 WITHDRAWN = Cause("withdrawn", "", "have withdrawn from it")
 OFFLINE = Cause("offline", "", "are offline")
 FAILING = Cause("failing", "", "failed their last lease (see the task's errors)")
@@ -63,7 +64,9 @@ def _find_cause(scheduler: Scheduler, job: Requirements, kind: BoxKind) -> Cause
         if refusal := _find_refusal(job, capacity):
             return refusal
         if has_code(capacity, spec):
-            return PAUSED if get_site_rules(scheduler.state, kind.site).is_paused else OUTSIDE_HOURS
+            if (rules := get_site_rules(scheduler.state, kind.site)).is_paused:
+                return PAUSED
+            return OUTSIDE_HOURS if rules.is_outside_hours else MOVING
         if spec.bundle is None:
             return Cause("trainer", "trainer", f"lack trainer {spec.trainer!r}")
         approval = f"their site's approval of bundle {get_bundle_key(spec.bundle)}"

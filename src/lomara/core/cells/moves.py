@@ -5,6 +5,9 @@ them and sends their records through the root to the target. So one log at a tim
 capacity and receipts. The updates that the source has acknowledged stay in its rounds.
 """
 
+from collections import Counter
+from collections.abc import Iterator
+
 from msgspec.structs import replace
 
 from lomara.core.boxes.connections import end_session, remove_boxes, set_offline
@@ -19,12 +22,16 @@ from lomara.core.cells.messages import (
 )
 from lomara.core.cells.outbox import broadcast_setting, send_message, send_to_root
 from lomara.core.cells.state import SiteMove
-from lomara.core.compatibility import moves_residual_history, releases_moved_contributors
+from lomara.core.compatibility import (
+    ends_pooled_moves,
+    moves_residual_history,
+    releases_moved_contributors,
+)
 from lomara.core.context import Context
 from lomara.core.evaluations.comparison import is_empty_result
 from lomara.core.jobs.demand import refresh_evaluations
-from lomara.core.leases.lifecycle import release_lease
-from lomara.core.state import Box, BoxResult, ClusterState, Task, Version
+from lomara.core.leases.lifecycle import get_lease_jobs, release_lease, revoke_lease
+from lomara.core.state import Box, BoxResult, ClusterState, Lease, Task, Version
 from lomara.core.tasks.retention import list_versions
 from lomara.protocol.box import Release
 from lomara.protocol.link import DisconnectBox
@@ -53,9 +60,28 @@ def export_drained_sites(context: Context) -> None:
     for site, move in list(state.site_moves.items()):
         if move.source == state.cell:
             boxes = context.box_table.get_columns().list_site_boxes(site)
-            leases = (lease for box in boxes for lease in box.leases.values())
-            if not any(lease.running or lease.decision == "open" for lease in leases):
+            if any(lease.running for lease in _iterate_leases(boxes)):
+                continue
+            if (min_sum_size := state.gateway_sites.get(site, 1)) > 1 and ends_pooled_moves(state):
+                _revoke_partnerless_leases(context, boxes, min_sum_size)
+            if not any(lease.decision == "open" for lease in _iterate_leases(boxes)):
                 _export_site(context, site, move, boxes)
+
+
+def _iterate_leases(boxes: list[Box]) -> Iterator[Lease]:
+    return (lease for box in boxes for lease in box.leases.values())
+
+
+def _revoke_partnerless_leases(context: Context, boxes: list[Box], min_sum_size: int) -> None:
+    """No further box is leased. A sum of enough updates leaves within a round, if it ever does."""
+    state = context.state
+    leases = [x for x in _iterate_leases(boxes) if x.decision == "open" and not x.sum_id]
+    counts = Counter(lease.model_id for lease in leases if lease.train)
+    for lease in leases:
+        seconds = max((job.spec.round_seconds for job in get_lease_jobs(state, lease)), default=0.0)
+        is_partnerless = lease.train and counts[lease.model_id] < min_sum_size
+        if is_partnerless or state.time > lease.deadline + seconds:
+            revoke_lease(context, lease)
 
 
 def _export_site(context: Context, site: str, move: SiteMove, boxes: list[Box]) -> None:
