@@ -15,6 +15,7 @@ from cases import create_cases, describe_result
 from lomara.scheduling import dispatch, lag, policy, work
 from lomara.scheduling.fleet import BoxState
 from lomara.scheduling.jobs import JobState
+from lomara.simulation.population import Population
 
 OFFSET_SECONDS_PER_SHARE = 250.0
 SEARCH_TARGET_SHARE = 0.92
@@ -29,6 +30,25 @@ def reserve_boxes(datasets: list[str], max_lag_seconds: float) -> None:
         is_foreign = job.job.spec.dataset not in datasets
         is_withheld = is_scarce and is_foreign and job.lag_seconds < max_lag_seconds
         return None if is_withheld else work.create_offer(box, job, now)
+
+    dispatch.create_offer = create_offer
+
+
+def dedicate_boxes(case_name: str, task_name: str, box_count: int) -> None:
+    """Run the task only on its box_count slowest boxes, and no other task there."""
+    workload, create_shared_offer = create_cases()[case_name].workload, dispatch.create_offer
+    task = next(task for task in workload.tasks if task.name == task_name)
+    speeds = {
+        box.name: box.speed
+        for box in Population(workload).create_boxes()
+        if task.dataset in box.capacity.datasets
+        and box.capacity.compute_units >= task.compute_units
+    }
+    names = sorted(speeds, key=speeds.__getitem__)[:box_count]
+
+    def create_offer(box: BoxState, job: JobState, now: float) -> work.Work | None:
+        is_allowed = (box.box.name in names) == (job.job.name == task_name)
+        return create_shared_offer(box, job, now) if is_allowed else None
 
     dispatch.create_offer = create_offer
 
@@ -56,12 +76,15 @@ def main() -> None:
     parser.add_argument("--steps", type=int, default=0)
     parser.add_argument("--reserve", action="append", default=[], metavar="DATASET")
     parser.add_argument("--reserve-lag-seconds", type=float, default=25.0)
+    parser.add_argument("--dedicate", nargs=2, metavar=("TASK", "BOX_COUNT"), help="for one case")
     arguments = parser.parse_args()
     for assignment in arguments.set:
         constant, value = assignment.split("=")
         setattr(policy, constant, type(getattr(policy, constant))(value))
     offsets = {task: float(value) for task, value in (x.split("=") for x in arguments.offset)}
     reserve_boxes(arguments.reserve, arguments.reserve_lag_seconds)
+    if arguments.dedicate:
+        dedicate_boxes(arguments.cases[0], arguments.dedicate[0], int(arguments.dedicate[1]))
     for name in arguments.cases:
         search_offsets(name, arguments.steps, offsets)
 

@@ -51,7 +51,7 @@ def test_status_names_round_seconds_if_boxes_finish_early():
 
     assert outlook.limiting_setting == "round_seconds"
     # experiments/share_bounds/solo_bound.py gives 0.884 with the boxes' real speeds.
-    assert parse_number(r"only about (\d+)%", outlook.warning) == 88
+    assert parse_number(r"at best about (\d+)%", outlook.warning) == 88
     assert get_worst_share(simulator) <= outlook.expected_share + 0.01 <= 0.9
 
     seconds = parse_number(r"round_seconds to ([\d.]+)", outlook.warning)

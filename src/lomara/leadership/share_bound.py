@@ -84,7 +84,7 @@ def find_share_bound(
 
 def _create_bound(share: float, setting: str, cause: str, advice: str) -> ShareBound:
     description = (
-        f"at its boxes' measured speeds, the task can expect only about {share:.0%} of its "
+        f"at its boxes' measured speeds, the task can expect at best about {share:.0%} of its "
         f"entitlement: {cause}. {advice}"
     )
     return ShareBound(share, setting, description)
