@@ -85,6 +85,7 @@ A file describes the commit that it names, and [the docs](../docs/architecture.m
 ## Scheduling
 
 - [The fairness definition and its oracle](fairness-definition.md)
+- [Which misses of the share any schedule could avoid](share-bounds.md)
 - [The first scheduling policy: costs and reservations](scheduling-costs.md)
 - [The scheduling policy: prices and one lookahead](scheduling-policy.md)
 - [The scheduling policy: dispatch by lag](scheduling-by-lag.md)

@@ -93,7 +93,7 @@ programming on a grid of 10 s, and rounds in the schedule's favour. Every choice
 
 | Case | Steady state | This run | Scheduler | Best schedule |
 | --- | --- | --- | --- | --- |
-| `boxes-slower-than-declared` | **0.782**, with rounds of 458 s | 0.929 | 0.507 | 0.73, [earlier](bugs/bug-K3-slower-than-declared.md) |
+| `boxes-slower-than-declared` | **0.782**, with rounds of 458 s | 0.929 | 0.507 | 0.73, [earlier](bugs/bug-K3-boxes-slower-than-declared.md) |
 | The same, throttled until 1,800 s | 0.760 | 0.904 | 0.438 | |
 | The same, throttled until 2,400 s | 0.759 | **0.876** | 0.412 | |
 | `synchronous-round-not-dividing-window` | 0.951 | 1.072 | 0.827 | 1.007 |

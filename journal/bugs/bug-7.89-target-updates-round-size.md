@@ -7,7 +7,7 @@
 - **Test:** `tests/scheduling/test_share.py`: `test_max_leases_keeps_rounds_near_target_updates`. Its synchronous case is a strict expected failure.
 - **Open:** a synchronous task that needs all of its device time has its share in place of small rounds.
 
-No schedule gives the test's task both. Its five leases must all end before a seal, and their boxes' speeds are unknown at the grant. With rounds of five updates
+A schedule gives the test's task both if [the same seven boxes](../share-bounds.md#schedules) train every round. Otherwise its five leases must all end before a seal, and their boxes' speeds are unknown at the grant. With rounds of five updates
 its share is therefore at most the mean lease over the expected longest of five, which is 0.74 at that `speed_sigma`. Rounds of about 30 updates give 0.95.
 
 Granting no more leases once a delayed round has earned 96% of its share changed nothing: on 28 workloads, rounds still averaged 7.3 times `target_updates`. With 94% they averaged 7.8 times. It is not in the scheduler.

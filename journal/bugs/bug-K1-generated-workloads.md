@@ -31,6 +31,7 @@ Any change moves a marginal workload by about 0.02 in either direction. `raised-
 
 No schedule keeps the share of a task that is owed all of its boxes all the time, if enough of them finish within `round_seconds`. A box gives one lease a version, so
 the share is at most the mean of `min(1, lease / round_seconds)` over the boxes. That is 0.884 for `boxes-faster-than-declared` in `test_known_misses.py`, which gets 0.851.
+That [assumes](../share-bounds.md#bounds) that no upload is slowed on purpose. Submission and `task status` warn of it, and name `round_seconds`.
 
 ## Designs that failed
 

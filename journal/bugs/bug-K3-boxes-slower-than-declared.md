@@ -7,3 +7,5 @@
 - **Test:** `tests/scheduling/test_known_misses.py`, a strict expected failure: `boxes-slower-than-declared`.
 
 Leases that are known to expire would raise the device time and train nothing, so the scheduler grants none. A third design extends a round whenever the added leases give more than its last round's share. It is in the scheduler, since it helps [other synchronous tasks](bug-K2-synchronous-share.md), but here it gives 0.51 in place of 0.50 on the test's small fleet and the same 0.40 on the whole one.
+
+While the links stay slow, [no schedule exceeds 0.78](../share-bounds.md#synchronous-tasks-on-slow-boxes-k3). Submission and `task status` warn of it, and name `max_staleness`.
