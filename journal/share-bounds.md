@@ -121,4 +121,5 @@ The kind is proven. The test's own run, which ends 700 s into the throttle, is n
 - Declarations alone show neither kind, so a submission to a fleet that no task has measured gets no warning. A box that only one task has measured counts only within a factor of 1.6 of the median.
 - It gave no warning in 16 built-in workloads, mostly scaled down, or in 45 generated ones of 900 s, with seeds from 81000. We read each status every 30 s, and each forecast every 300 s.
 - On real processes, with 30 boxes and a `speed_sigma` of 0.6, both the submission and `task status` gave 86% and named `round_seconds`. The task got 0.77.
+- Advising the lower quartile of the lease times as `round_seconds` gave only 0.894 and 0.898 on two new seeds, so it advises the lowest tenth. On six seeds, that raised the share from 0.82 to 0.85 to at least 0.94.
 - `tests/leadership/test_share_bound.py` also checks that the advised `round_seconds` and `max_staleness` give the task its share.

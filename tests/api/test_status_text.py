@@ -55,7 +55,7 @@ async def test_submission_and_status_show_the_share_bound_of_fast_boxes(api_clus
     box.slowdown, box.is_speed_measured = 0.5, True
     reply = (await api_cluster.submit(create_spec(train_seconds=60, target_updates=None))).json
     (warning,) = reply["warnings"]
-    assert "at best about 50%" in warning and "Lower round_seconds to 30" in warning
+    assert "at best about 50%" in warning and "Set round_seconds = 30" in warning
     assert reply["outlook"]["limiting_setting"] == "round_seconds"
 
     reply = await api_cluster.call(routes.GET_TASK, task="xray")

@@ -54,8 +54,9 @@ def test_status_names_round_seconds_if_boxes_finish_early():
     assert parse_number(r"at best about (\d+)%", outlook.warning) == 88
     assert get_worst_share(simulator) <= outlook.expected_share + 0.01 <= 0.9
 
-    seconds = parse_number(r"round_seconds to ([\d.]+)", outlook.warning)
-    task = create_task("a", round_seconds=seconds, max_staleness=3)
+    seconds = parse_number(r"Set round_seconds = ([\d.]+)", outlook.warning)
+    staleness = int(parse_number(r"max_staleness = (\d+)", outlook.warning))
+    task = create_task("a", round_seconds=seconds, max_staleness=staleness)
     simulator = start_simulation(create_unequal_workload(task), 700)
     assert get_outlook(simulator).warning == ""
     assert get_worst_share(simulator) >= 0.9

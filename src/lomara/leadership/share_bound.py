@@ -5,6 +5,7 @@ applies that to the declared lease times, so other real times can put it out of 
 journal/share-bounds.md has the proof.
 """
 
+import math
 from typing import NamedTuple
 
 import numpy as np
@@ -23,6 +24,8 @@ SAMPLE_SIZE = 200
 MAX_EXAMINED_BOX_COUNT = 5000
 # No sample is drawn for a task that is entitled to less than this fraction of its supply.
 MIN_SUPPLY_FRACTION = 0.5
+# With the advised round_seconds, only this fraction of the boxes finishes early.
+ADVISED_ROUND_QUANTILE = 0.1
 
 
 class ShareBound(NamedTuple):
@@ -67,8 +70,9 @@ def find_share_bound(
         if training_factor < policy.PROMISED_SHARE:
             advice = f"Set train_seconds = {train_seconds:.3g}, the measured median"
             return _create_bound(share, "train_seconds", cause, advice)
-        seconds = np.quantile(times.max_seconds, 0.25)
-        advice = f"Lower round_seconds to {seconds:.3g} or less, and raise max_staleness to match"
+        seconds = float(np.quantile(times.max_seconds, ADVISED_ROUND_QUANTILE))
+        staleness = math.ceil(requirements.time_limit / seconds) - 1  # Slow boxes stay eligible.
+        advice = f"Set round_seconds = {seconds:.3g} and max_staleness = {min(staleness, 100)}"
         return _create_bound(share, "round_seconds", cause, advice)
     if spec.max_staleness:
         return None
