@@ -12,7 +12,7 @@ and "Proof" that the journal shows two cases that no rule can tell apart, or a b
 | K4 | Boxes without suspension cost the share | `scheduling/test_known_misses.py::test_workload_keeps_the_share`, `scheduling/test_generated_share.py::test_long_leases_arriving_without_room_keep_the_share` | Yes |
 | K15 | Short leases at `max_leases` miss the share | `scheduling/test_known_misses.py::test_workload_keeps_the_share` | Yes |
 | K38 | Memory grows for an hour; no leak is established | None | No |
-| K45 | Cells divide a few contended boxes, and small tasks miss the share | `scheduling/test_small_cells.py::test_tasks_that_compete_for_forty_boxes_keep_their_shares` | Yes |
+| K45 | With a few contended boxes in each cell, tasks can miss the share | `scheduling/test_small_cells.py::test_synchronous_tasks_that_compete_for_forty_boxes_keep_their_shares` | Yes |
 | 4.4 | One aggregation exceeds the memory budget | `aggregator/test_rounds.py::test_one_aggregation_fits_the_memory_budget` | Yes |
 | 4.11 | A late box has no partners | `core/test_min_sum_size.py::test_last_box_has_partners_after_a_slow_box_of_another_site_vanishes` | Proof |
 | 9.11 | At full size on 2 Gbit/s, a version just after a zone's loss is 11.5 s late, and one etcd election is unexplained | None; it needs [separate machines](full-size-after.md) | Yes |

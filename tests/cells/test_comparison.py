@@ -15,6 +15,7 @@ from lomara.core import commands
 from lomara.core.evaluations.pending import is_evaluation_awaited
 from lomara.core.tasks.retention import find_best_version
 from lomara.protocol.errors import LomaraError
+from lomara.protocol.site_api import SiteRules
 from lomara.protocol.tasks import TaskSpec
 
 SEED_COUNT = int(os.environ.get("LOMARA_COMPARISON_SEED_COUNT", "2"))
@@ -187,6 +188,34 @@ def create_mixed_scenario(generator):
     return Scenario(sites, specs, events)
 
 
+def create_outage_scenario(generator):
+    """One site loses its connection for a while, and another is paused for good."""
+    sites, pause_time, outage_time = create_sites(generator), *generator.sample(range(2, 30), 2)
+    keys = {
+        "max_leases": generator.choice([1, 3, None]),
+        "min_updates": 2,
+        "min_sites": generator.randint(1, 2),
+        "target_updates": generator.choice([None, "all"]),
+        "abort_seconds": generator.choice([None, 20]),
+        "evaluation_box_count": generator.choice([0, 2, 4]),
+    }
+    offline, paused = (site.name for site in generator.sample(sites, 2))
+    pause = commands.SetSiteRules(paused, SiteRules(is_paused=True))
+    events = [
+        (pause_time, lambda cluster: cluster.root.apply(pause)),
+        (outage_time, lambda cluster: cluster.disconnect_site(offline, 25)),
+    ]
+    return Scenario(sites, [create_spec(max_versions=8, **keys)], events)
+
+
+def create_small_entitlement_scenario(generator):
+    """The task is owed a fraction of a slot, and only one cell's boxes can run its leases."""
+    sites = create_sites(generator, slot_count=1)
+    sites = [replace(x, empty_tasks=() if x.cell == sites[0].cell else ("task",)) for x in sites]
+    keys = {"tenant": "first", "weight": 0.1, "train_seconds": 20, "round_seconds": 30}
+    return Scenario(sites, [create_spec(max_versions=3, **keys), *create_busy_specs()])
+
+
 def describe_task(state, task):
     """Return the facts that no order of grants can change."""
     best, versions = find_best_version(task), task.versions[1:]
@@ -244,6 +273,8 @@ def run_scenario(scenario, cell_count, max_seconds):
         create_split_scenario,
         create_recovery_scenario,
         create_mixed_scenario,
+        create_outage_scenario,
+        create_small_entitlement_scenario,
     ],
 )
 def test_three_cells_answer_as_one_does(create_scenario, seed):

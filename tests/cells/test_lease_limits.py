@@ -90,6 +90,12 @@ def test_evaluations_precede_training():
     assert division.limits.tolist() == [1, 3]
 
 
+def test_evaluations_of_a_training_cell_leave_turns_for_the_others():
+    means = Division(1, [0.5, 0.5]).run(100, [50, 50], evaluation_counts=[3, 0])
+
+    assert means[1] > 0.35
+
+
 def test_cells_of_the_previous_release_share_the_limit():
     division = Division(4, [0.75, 0.25])
 

@@ -35,6 +35,7 @@ class ScriptedBox:
     site: Site
     cell: VirtualCell | None = None  # None while it is offline.
     connection: int = 0
+    return_time: float = 0.0  # It stays offline until then.
     leases: dict = field(default_factory=dict)  # By ID.
 
 
@@ -103,6 +104,13 @@ class ScriptedCluster:
         for other in [number] if number else range(1, len(self.cells)):
             self._connect_cell(other)
 
+    def disconnect_site(self, site, seconds):
+        """Its boxes restart, and so lose their leases."""
+        for box in self.boxes.values():
+            if box.site.name == site and box.cell:
+                box.cell.worker.reports.append(link.BoxLeft(box.name, box.connection, 0.0))
+                box.cell, box.leases, box.return_time = None, {}, self.timeline.now + seconds
+
     def lose_pending_sums(self, task):
         """Destroy the sums of the task's open round in every cell."""
         for cell in self.cells:
@@ -149,7 +157,7 @@ class ScriptedCluster:
                     self.boxes[order.box].cell = None
             case link.SumVerdict():
                 cell.worker.handle_verdict(order)
-                for lease in map(self._leases.get, order.acknowledged):
+                for lease in map(self._leases.__getitem__, order.acknowledged):
                     for task in lease.tasks:
                         self.update_counts[task][lease.box.site.name] += 1
             case link.ListBlobs():
@@ -166,6 +174,8 @@ class ScriptedCluster:
         if order.lease in self._leases:  # A new leader repeats its grants.
             return
         box = self.boxes[order.lease.rpartition(":")[0]]
+        if box.cell is None:
+            return
         self._set_slices(order.slices or {})
         seconds = terms.train_seconds if order.train else terms.train_seconds / 4
         lease = self._leases[order.lease] = ScriptedLease(box, terms, order, seconds)
@@ -188,7 +198,7 @@ class ScriptedCluster:
         cell.worker.reports.append(link.BoxSent(Release(lease_id, "revoked")))
 
     def _advance_box(self, box, seconds):
-        if box.cell is None:
+        if box.cell is None and self.timeline.now >= box.return_time:
             self._connect_box(box)
         for lease in list(box.leases.values()):
             lease.remaining_seconds -= 0.0 if lease.is_suspended else seconds

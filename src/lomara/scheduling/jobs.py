@@ -89,7 +89,7 @@ class JobState:
         self.grant_count = 0
         self.failure_count = 0  # Since the last acknowledged update.
         self.failed_boxes: set[str] = set()  # Those of failure_count.
-        self.backoff_boxes: set[str] = set()  # Those that may have the job in their `failures`.
+        self.backoff_boxes: dict[str, None] = {}  # Those that may have the job in their `failures`.
         self.slow_import_seconds: dict[str, float] = {}  # By box. See record_slow_import.
         self.evaluation_seconds: float | None = None  # The run time of an evaluation lease.
         # By box: until then it prefers training, since evaluations have had half of its time.

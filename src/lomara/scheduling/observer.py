@@ -275,7 +275,7 @@ class SchedulingObserver(StateObserver):
             if job:
                 job.failure_count = 0
                 job.failed_boxes.clear()
-                job.backoff_boxes.discard(lease.box)
+                job.backoff_boxes.pop(lease.box, None)
         elif box.box.rejections.get(parse_lease_id(lease.id)[1]) not in ("lease_ended", "stale"):
             self._record_failure(box, lease)
 
@@ -285,7 +285,7 @@ class SchedulingObserver(StateObserver):
             estimates.record_failure(box, lease.job, self.state.time)
             job.failure_count += 1
             job.failed_boxes.add(lease.box)
-            job.backoff_boxes.add(lease.box)
+            job.backoff_boxes[lease.box] = None
 
     def on_limit_raised(self, job: Job, box: Box) -> None:
         self.fleet.boxes[box.name].failures.pop(job.name, None)

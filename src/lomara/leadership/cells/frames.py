@@ -20,15 +20,15 @@ class JobSupply(Record):
     eligible_count: int
     offering_count: float  # It includes the boxes that are too slow.
     lag_seconds: float  # Behind its part of the entitlement.
+    running_slot_count: float = 0.0  # Without the suspended leases.
 
 
 class JobReport(Record):
     count: RoundCount
     supply: JobSupply | None  # None until the cell's scheduler has planned the job.
-    # With max_leases: the most leases that the cell may hold now, and those that it could use.
-    reserved_lease_count: int = 0
-    usable_lease_count: int = 0
-    running_count: int | None = None  # Likewise. Release 0.5.0 reports neither this nor the next.
+    reserved_lease_count: int = 0  # With max_leases: the most leases that the cell may hold now.
+    usable_lease_count: int = 0  # An estimate of those that it could hold.
+    running_count: int | None = None  # Release 0.5.0 reports neither this nor the next.
     evaluation_count: int = 0  # The boxes that evaluate the job, or only wait for a lease to do so.
 
     def get_running_count(self) -> int:

@@ -25,6 +25,8 @@ MAX_BLOCKED_SECONDS = 40.0
 HANDOVER_SECONDS = 1.0
 SLOW_HANDOVER_SECONDS = 10.0
 MAX_DEFICIT_SECONDS = 600.0
+# The most of its max_leases, and of its entitlement, that a job's evaluations keep from training.
+MAX_EVALUATION_FRACTION = 0.5
 _EPSILON = 1e-6
 
 
@@ -105,6 +107,11 @@ class LeaseDivider:
         max_counts = [x.blocked_count if now < x.unblock_time else math.inf for x in self._cells]
         ready_counts = np.minimum(usable_counts, max_counts)
         evaluation_counts = np.minimum([x.evaluation_count for x in reports], ready_counts)
+        # A cell that can also train would otherwise keep the other cells from training.
+        can_train = usable_counts > [x.evaluation_count for x in reports]
+        max_count = MAX_EVALUATION_FRACTION * max_leases
+        scale = max_count / max(evaluation_counts[can_train].sum(), max_count)
+        evaluation_counts = evaluation_counts * np.where(can_train, scale, 1.0)
         demands = (0 * weights, evaluation_counts, ready_counts, usable_counts)
         bounds = pairwise([*demands, usable_counts + max_leases])
         lower, upper = next(pair for pair in bounds if pair[1].sum() >= max_leases)

@@ -10,8 +10,9 @@ from msgspec.structs import replace
 from lomara.core.cells.state import Quota
 from lomara.core.state import ClusterState, Job
 from lomara.leadership.cells.frames import JobReport, JobSupply
-from lomara.leadership.cells.lease_limits import LeaseDivider, fill_parts
+from lomara.leadership.cells.lease_limits import MAX_EVALUATION_FRACTION, LeaseDivider, fill_parts
 from lomara.leadership.cells.reports import record_leases
+from lomara.leadership.cells.whole_leases import EntitlementRounder, needs_whole_leases
 from lomara.protocol.cells import ROOT_CELL
 from lomara.protocol.tasks import TaskSpec
 from lomara.scheduling import policy
@@ -26,7 +27,6 @@ SLOT_TOLERANCE = 0.005
 LAG_SCALE_SECONDS = 30.0
 # A cell is entitled to the mean of its evaluations over about this many cluster seconds.
 EVALUATION_MEAN_SECONDS = 20.0
-MAX_EVALUATION_FRACTION = 0.5  # Of the entitlement of a job that also trains.
 
 ReportsByCell = Mapping[int, Mapping[str, JobReport]]
 
@@ -38,6 +38,7 @@ class _JobPlan:
     job: Job
     lease_divider: LeaseDivider
     evaluation_slot_counts: FloatArray  # The recent mean of each cell's evaluation_count.
+    rounder: EntitlementRounder | None = None
     divided: list[Quota] | None = None  # By the supply for training.
     sent: list[Quota] | None = None
     sent_spec: TaskSpec | None = None  # A change of the spec can reset the cells' quotas.
@@ -120,16 +121,30 @@ class QuotaPlanner:
         )
         for plan in self._plans.values():
             plan.divided = None
-        for (name, row), counts in zip(supplies.items(), slot_counts.tolist(), strict=True):
-            job, total = self._state.jobs[name], sum(counts)
+        for (name, row), parts in zip(supplies.items(), slot_counts, strict=True):
+            job = self._state.jobs[name]
+            plan = self._get_plan(job, len(reports))
+            counts = self._round_parts(plan, parts, reports).tolist()
+            total = sum(counts)
             min_count = 1 if job.spec.max_versions == 0 else job.spec.min_updates
             can_publish = sum(x.eligible_count for x in row) >= min_count
-            self._get_plan(job, len(reports)).divided = [
+            plan.divided = [
                 Quota(
                     count, x.offering_count, count / total if total else 0.0, can_publish, 0, total
                 )
                 for count, x in zip(counts, row, strict=True)
             ]
+
+    def _round_parts(self, plan: _JobPlan, parts: FloatArray, reports: ReportsByCell) -> FloatArray:
+        job, now = plan.job, self._state.time
+        planned = self._planner.find_job(job.name)
+        if planned and needs_whole_leases(job.spec, parts, planned.supply):
+            job_reports = [by_job[job.name] for by_job in reports.values()]
+            if all(report.running_count is not None for report in job_reports):
+                plan.rounder = plan.rounder or EntitlementRounder(job.name, len(parts), now)
+                return plan.rounder.round_parts(parts, planned.supply, job_reports, now)
+        plan.rounder = None
+        return parts
 
     def _record_evaluations(self, jobs: list[Job], reports: ReportsByCell, seconds: float) -> None:
         """Add the last `seconds` to each job's evaluation_slot_counts."""

@@ -42,7 +42,8 @@ MAX_REPORTED_NORM_COUNT = 64
 # One scan has the norms of at most this fraction of the jobs, or of this many.
 NORM_SCAN_FRACTION = 1 / 8
 MIN_NORM_SCAN_COUNT = 16
-MAX_EXAMINED_BACKOFF_COUNT = 64  # In one report of a job with max_leases.
+MAX_EXAMINED_BACKOFF_COUNT = 64  # In one report.
+MIN_SUPPLY_FRACTION = 0.05  # A job keeps its entitlement even if the boxes of all cells fail.
 
 
 @dataclass(slots=True)
@@ -163,8 +164,7 @@ def create_job_report(
     if scheduler is not None:
         with contain_failure("report of a job's supply"):
             _add_supply(report, scheduler, job)
-    if job.spec.max_leases:
-        record_leases(report, state, job)
+    record_leases(report, state, job)
     return report
 
 
@@ -179,31 +179,38 @@ def _add_supply(report: JobReport, scheduler: Scheduler, job: Job) -> None:
     report.count.available_count = planned.count_available_boxes()
     waiting_count = len(job.pending_evaluations.keys() - job.leases)
     report.evaluation_count = planned.evaluation_lease_count + waiting_count
-    if job.spec.max_leases:
-        idle_count = _count_untrained_boxes(scheduler, planned) if job.demand == "train" else 0
-        report.usable_lease_count = planned.lease_count + waiting_count + idle_count
+    backoff_count = _estimate_backoff_count(scheduler, planned)
+    # An estimate: the root notices if a cell leaves its part unused.
+    idle_count = planned.supply.box_count - len(job.contributors) - len(job.leases) - backoff_count
+    report.usable_lease_count = planned.lease_count + waiting_count
+    report.usable_lease_count += max(idle_count, 0) if job.demand == "train" else 0
     if planned.index >= 0 and scheduler.planner.has_entitlements:
-        report.supply = _measure_supply(scheduler, planned)
+        report.supply = _measure_supply(scheduler, planned, backoff_count)
 
 
-def _count_untrained_boxes(scheduler: Scheduler, planned: JobState) -> int:
-    """Estimate the boxes that may train the job now. The root notices if none of them does."""
-    job, now = planned.job, scheduler.state.time
-    count = planned.supply.box_count - len(job.contributors) - len(job.leases)
-    for name in islice(planned.backoff_boxes, MAX_EXAMINED_BACKOFF_COUNT):
-        if (box := scheduler.fleet.boxes.get(name)) and box.is_online and planned.index >= 0:
-            count -= box.is_available(planned) and now < box.failures.get(job.name, (0, now))[1]
-    return max(count, 0)
+def _estimate_backoff_count(scheduler: Scheduler, job: JobState) -> int:
+    """Return how many boxes could train the job now, but for their last failures."""
+    if job.index < 0 or not job.backoff_boxes:
+        return 0
+    names, now = list(islice(job.backoff_boxes, MAX_EXAMINED_BACKOFF_COUNT)), scheduler.state.time
+    count = sum(
+        box.is_online and box.is_available(job) and now < box.failures.get(job.job.name, (0, 0))[1]
+        for box in filter(None, map(scheduler.fleet.boxes.get, names))
+    )
+    return count * len(job.backoff_boxes) // len(names)
 
 
-def _measure_supply(scheduler: Scheduler, job: JobState) -> JobSupply:
+def _measure_supply(scheduler: Scheduler, job: JobState, backoff_count: int) -> JobSupply:
     supply, spec = job.supply, job.job.spec
     slot_count = supply.slot_count * scheduler.planner.get_scale(job)
     if spec.max_leases:
         duty = min(1.0, supply.lease_seconds / spec.round_seconds)
         slot_count = supply.box_count * duty * supply.slots_per_lease
+    slot_count *= max(1 - backoff_count / max(supply.box_count, 1), MIN_SUPPLY_FRACTION)
     offering_count = float(scheduler.fleet.offering_counts[job.index])
-    return JobSupply(slot_count, supply.box_count, offering_count, job.lag_seconds)
+    return JobSupply(
+        slot_count, supply.box_count, offering_count, job.lag_seconds, job.ledger.slot_count
+    )
 
 
 def count_round_boxes(job: Job) -> RoundCount:
