@@ -90,6 +90,7 @@ A file describes the commit that it names, and [the docs](../docs/architecture.m
 - [The scheduling policy: prices and one lookahead](scheduling-policy.md)
 - [The scheduling policy: dispatch by lag](scheduling-by-lag.md)
 - [Tasks that arrive one after another](scheduling-arrivals.md)
+- [Misses of the share, traced to their decisions](share-traces.md)
 - [Suspending leases](suspension.md)
 - [The participation of slow boxes](slow-box-participation.md)
 - [Training times for each box and task](training-times.md)

@@ -84,7 +84,7 @@ def test_abort_seconds_below_every_lease_is_named(abort_seconds, is_too_short):
 
 
 @pytest.mark.parametrize(
-    "seed", [27, 35, pytest.param(30, marks=pytest.mark.xfail(strict=True, reason="7.291"))]
+    "seed", [27, 30, 35, pytest.param(40, marks=pytest.mark.xfail(strict=True, reason="7.291"))]
 )
 def test_changes_that_discard_little_of_the_fleets_time_are_repaid(seed):
     generator = random.Random(seed)

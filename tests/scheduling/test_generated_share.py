@@ -1,21 +1,15 @@
 """Generated workloads that each once missed the share for a different cause."""
 
 import statistics
-from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
-from support.scheduling import create_generated_workload, edit_workload
+from support.scheduling import create_generated_workload, edit_workload, load_test_workload
 
 from lomara.simulation.virtual.simulator import Simulator
-from lomara.simulation.workload import load_workload
 from lomara.verification.report import create_report
 
 pytestmark = pytest.mark.slow
-
-
-def load_test_workload(name):
-    return load_workload(str(Path(__file__).parent / "workloads" / f"{name}.toml"))
 
 
 WORKLOADS = {
@@ -30,6 +24,11 @@ WORKLOADS = {
     "max-leases-needs-whole-boxes": create_generated_workload(5043, 650),
     "max-leases-cannot-repay": create_generated_workload(5040, 700),
     "deadline-after-latest-seal": load_test_workload("delay-ends-early"),
+    "unsatisfiable-task": load_test_workload("unsatisfiable-task"),
+    "seed-24-without-room": create_generated_workload(24, 900, max_suspended_leases=0),
+    "unequal-slices": create_generated_workload(40, 1800),
+    "raised-weight": create_generated_workload(74, 1250),
+    "resumption-within-grace-period": load_test_workload("large-task-on-slow-links"),
 }
 
 

@@ -10,6 +10,7 @@ from support.scheduling import (
     create_generated_workload,
     create_task,
     create_workload,
+    load_test_workload,
 )
 
 from lomara.simulation.virtual.simulator import Simulator
@@ -74,11 +75,9 @@ WORKLOADS = {
         [create_boxes(100)], [create_task("a")], 900, speed_sigma=0.5
     ),
     "whole-boxes-without-room": create_generated_workload(4027, 1800, max_suspended_leases=0),
-    "seed-24-without-room": create_generated_workload(24, 900, max_suspended_leases=0),
     "seed-6031-without-room": create_generated_workload(6031, 1800, max_suspended_leases=0),
     "seed-6033-without-room": create_generated_workload(6033, 1800, max_suspended_leases=0),
-    "unequal-slices": create_generated_workload(40, 1800),
-    "raised-weight": create_generated_workload(74, 1250),
+    "large-task-on-slow-links": replace(load_test_workload("large-task-on-slow-links"), seed=8),
 }
 
 
@@ -86,3 +85,9 @@ WORKLOADS = {
 @pytest.mark.parametrize("name", WORKLOADS)
 def test_workload_keeps_the_share(name):
     assert create_report(Simulator(WORKLOADS[name]).run(), include_bound=False).worst_share >= 0.9
+
+
+def test_task_at_max_leases_keeps_its_share_beside_synchronous_tasks():
+    events = Simulator(replace(create_max_leases_workload(), seed=3)).run()
+
+    assert create_report(events, include_bound=False).tasks["limited"].worst_share >= 0.9

@@ -162,6 +162,16 @@ def test_task_that_is_owed_less_than_one_lease_gets_leases_in_turn():
     assert 0.5 < window.device_seconds / window.entitled_seconds < 1.5
 
 
+def test_task_whose_minimum_needs_offline_boxes_is_not_unsatisfiable():
+    tasks = [create_task("waiting", min_updates=20), create_task("stuck", min_updates=21)]
+    outage = WorkloadEvent(10, "disconnect", "sites", 200, fraction=0.5)
+    workload = create_workload([create_boxes(20)], tasks, events=[outage], site_count=4)
+    jobs = start_simulation(workload, 100).controller.scheduler.jobs
+
+    assert not any(job.can_publish for job in jobs.values())
+    assert [name for name, job in jobs.items() if job.is_unsatisfiable] == ["stuck"]
+
+
 def test_task_collects_updates_from_a_busy_fleet_that_is_still_under_its_minimum():
     tasks = [create_task("early", min_updates=30), create_task("a"), create_task("b")]
     events, _ = simulate(create_workload([create_boxes(20, slot_count=1)], tasks, 300))

@@ -6,20 +6,22 @@ from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
-from support.scheduling import create_boxes, create_task, create_workload, start_simulation
+from support.scheduling import (
+    create_boxes,
+    create_task,
+    create_workload,
+    load_test_workload,
+    start_simulation,
+)
 
 from lomara.core.commands import ChangeTask, UpdateTask
 from lomara.leadership.controller import Controller
 from lomara.simulation.virtual.simulator import Simulator
-from lomara.simulation.workload import WorkloadEvent, create_task_spec, load_workload
+from lomara.simulation.workload import WorkloadEvent, create_task_spec
 from lomara.verification.history import End, LeaseEnd, VersionPublished
 from lomara.verification.report import create_report
 
 WORKLOAD_DIRECTORY = Path(__file__).parent / "workloads"
-
-
-def load_test_workload(name):
-    return load_workload(str(WORKLOAD_DIRECTORY / f"{name}.toml"))
 
 
 def assert_promises_kept(events):

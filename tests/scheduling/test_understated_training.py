@@ -12,7 +12,6 @@ from lomara.simulation.workload import Dataset, WorkloadEvent
 from lomara.verification.report import create_report
 
 TRAIN_SECONDS = 200
-UNFINISHABLE_MISS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="7.390")
 
 
 class FixedDurationSimulator(Simulator):
@@ -195,7 +194,6 @@ def create_contested_workload(train_seconds, round_seconds, other_round_seconds,
         (90, 180, 120, 0.0),
         (45, 90, 80, 0.2),
         (60, 60, 120, 0.2),
-        pytest.param((45, 90, 80, 0.0), marks=UNFINISHABLE_MISS),
     ],
 )
 def test_understated_task_yields_to_a_task_that_needs_every_box(settings):
@@ -204,6 +202,29 @@ def test_understated_task_yields_to_a_task_that_needs_every_box(settings):
 
     assert tasks["task"].worst_share >= 0.9
     assert tasks["other"].version_count >= 8
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("settings", [(45, 90, 80, 0.0), (45, 90, 60, 0.0), (30, 60, 75, 0.05)])
+def test_understated_task_yields_before_any_of_its_leases_finishes(settings):
+    """Its leases take 242 s and outlast its time limit, so only overdue rounds get updates."""
+    simulator = SlowTenantSimulator(create_contested_workload(*settings), {"other"})
+    tasks = create_report(simulator.run(), include_bound=False).tasks
+
+    assert tasks["task"].worst_share >= 0.9
+    assert tasks["other"].version_count >= 5
+
+
+def test_first_finished_lease_replaces_the_lower_bound_of_the_training_time():
+    simulator = SlowTenantSimulator(create_contested_workload(45, 90, 120, 0.0), {"other"})
+    simulator.run_until(150)
+    training = simulator.controller.scheduler.jobs["other"].training_time
+    assert training.is_lower_bound
+    assert training.seconds == pytest.approx(147, abs=3)
+
+    simulator.run_until(600)
+    assert not training.is_lower_bound
+    assert training.seconds == pytest.approx(240, rel=0.02)
 
 
 @pytest.mark.parametrize(

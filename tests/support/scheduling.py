@@ -1,5 +1,7 @@
 """Builders of small workloads for the scheduler's tests."""
 
+from pathlib import Path
+
 from msgspec.structs import replace
 
 from lomara.simulation.virtual.generator import generate_workload
@@ -55,6 +57,11 @@ def create_workload(classes, tasks, seconds=700, weights=None, events=(), **flee
         tuple(tasks),
         tuple(events),
     )
+
+
+def load_test_workload(name):
+    directory = Path(__file__).parents[1] / "scheduling" / "workloads"
+    return load_workload(str(directory / f"{name}.toml"))
 
 
 def create_generated_workload(seed, seconds, **box_keys):

@@ -75,7 +75,7 @@ class Displacement(Struct):
                     return packing, []
                 if is_starving and challenger.held is None:
                     options.append((challenger, packing))
-        if not self._can_run(default, policy.ESTIMATE_TOLERANCE):  # A suspended lease is late.
+        if self._is_resumption_due():
             packing = empty.fill(orders[1])
             if self._can_run(packing, policy.ESTIMATE_TOLERANCE):
                 return packing, []
@@ -89,6 +89,16 @@ class Displacement(Struct):
             for work in default.works:
                 options[0][0].job.conflicts.update(work.job.job.tasks)
         return self._backfill(next((w for w in challengers if w.held), challengers[0])), []
+
+    def _is_resumption_due(self) -> bool:
+        """Return whether a suspended lease would be late after the running ones.
+
+        A job under its floor may have got its slots by that lease's grace period, and keeps them.
+        """
+        if self._can_run(self.default, policy.ESTIMATE_TOLERANCE):
+            return False
+        can_yield = all(is_above_floor(work) for work in self.default.works if work.held)
+        return can_yield or not self._can_run_with_grace(self.default)
 
     def _is_revocable(self, work: Work) -> bool:
         """Return whether a starving job may end the lease, whatever the lag of the lease's job."""

@@ -89,6 +89,8 @@ def record_release(
     if is_complete and lease.is_work_changed and release.work_fraction is None:
         train_seconds = 0.0  # The work that took this time is unknown.
     is_lower_bound = not (is_complete or upload_seconds)
+    if not is_lower_bound:
+        job.training_time.record_result()
     if train_seconds >= policy.MIN_MEASURED_SECONDS and (
         not is_lower_bound or train_seconds > estimate_train_seconds(box, job)
     ):

@@ -242,6 +242,10 @@ class Fleet:
         self._snapshots.clear()
         return state
 
+    def count_offline_boxes(self, job: JobState) -> int:
+        groups = (x for x in self._groups.values() if x.box_count > x.online_count)
+        return sum(x.box_count - x.online_count for x in groups if x.offered[job.index])
+
     def take_census(self, now: float) -> Census:
         max_age_seconds = len(self.boxes) // 100 * CENSUS_SECONDS_PER_100_BOXES
         if self._census is None or now >= self._census.time + max_age_seconds:

@@ -15,7 +15,7 @@ from lomara.protocol.patches import estimate_download_bytes
 from lomara.scheduling import policy
 from lomara.scheduling.downloads import DownloadEstimates
 from lomara.scheduling.elasticity import Elasticity
-from lomara.scheduling.ledger import WINDOW_SECONDS, Ledger
+from lomara.scheduling.ledger import Ledger
 from lomara.scheduling.requirements import MEGABITS_PER_BYTE, Requirements
 from lomara.scheduling.supply import Supply
 from lomara.scheduling.training_time import TrainingTime
@@ -99,6 +99,7 @@ class JobState:
         self.supply = Supply()
         self.slot_price: float | None = None  # The entitled slots that one more of its own costs.
         self.can_publish = True  # At least min_updates online boxes can run it.
+        self.is_unsatisfiable = False  # It could not publish with its offline boxes either.
         self.loss_fraction = 0.0  # Of its device time, with vanished boxes.
         self.drf_share = 0.0  # Its DRF allocation over its entitlement.
         self.period_seconds = spec.round_seconds  # Longer if its rounds wait for min_updates.
@@ -249,11 +250,6 @@ class JobState:
         seconds, round_count = self.job.spec.round_seconds, base_version - self.oldest_base_version
         time = self.end_time + round_count * seconds if round_count else self.open_time + seconds
         return time - self.commit_seconds + self.overtime_seconds
-
-    def is_discard_repeated(self, now: float) -> bool:
-        """Whether its own abort or change revokes leases now, as one did within the last window."""
-        previous_time, last_time = self.discard_times
-        return last_time == now < previous_time + WINDOW_SECONDS
 
     def compute_abort_time(self) -> float:
         """Return when a lease must end to escape an abort, once the job has had one."""

@@ -225,7 +225,12 @@ def update_priority(job: JobState, now: float) -> None:
     if job.is_owed_max_leases and not job.is_synchronous:  # It can never repay a shortfall.
         lag += policy.MAX_LEASES_LAG_SECONDS
     if job.is_yielding:
-        lag = min(lag, policy.FLOOR_LAG_SECONDS)
+        lag = min(
+            lag, policy.LAG_SCALE_SECONDS if job.is_unsatisfiable else policy.FLOOR_LAG_SECONDS
+        )
+    if now < job.discard_times[0] + WINDOW_SECONDS:  # Repaying it must not cost another's share.
+        own_lag = job.revoked_seconds / job.unit_slot_count
+        lag = min(lag, max(lag - own_lag, policy.MAX_DISCARD_LAG_SECONDS))
     if not job.is_pending:  # The leases of a paused or finished job go last.
         lag = -WINDOW_SECONDS
     job.projected_lag = lag

@@ -18,7 +18,6 @@ from lomara.scheduling.evaluations import MAX_SPARE_OFFER_COUNT, record_run_time
 from lomara.scheduling.fleet import BoxState, Fleet, HeldLease
 from lomara.scheduling.jobs import JobState
 from lomara.scheduling.lag import update_lag, update_limits
-from lomara.scheduling.ledger import WINDOW_SECONDS
 from lomara.scheduling.overruns import is_overrun
 from lomara.scheduling.planner import Planner, compute_task_weights
 from lomara.scheduling.preferences import record_participation
@@ -55,7 +54,6 @@ class SchedulingObserver(StateObserver):
         self.has_removed_job = False  # In fleet.jobs. No entitlement changes until the restart.
         self._are_delays_due = False
         self._vanished_slot_count = 0.0
-        self._discarded_seconds = 0.0  # Recent slot-seconds that jobs' aborts and changes revoked.
 
     def divide_among_tasks(self, task_names: tuple[str, ...]) -> dict[str, float]:
         """Return each task's part of a merged lease: its entitlement over their sum."""
@@ -232,6 +230,8 @@ class SchedulingObserver(StateObserver):
         if is_void and is_overrun(box, held, time):  # It is not repaid, nor repeated at once.
             is_void = False
             self._record_failure(box, lease)
+        elif is_void and job.is_yielding and job.training_time.is_lower_bound:  # It may hang.
+            self._record_failure(box, lease)
         if lease.start_time >= job.open_time:
             planned = held.planned_seconds * job.duration_factor * lease.slot_count
             job.started_seconds += seconds * (reason in ("uploaded", "evaluated")) - planned
@@ -246,20 +246,12 @@ class SchedulingObserver(StateObserver):
                 self._offer_lease_to_evaluators(job.job)
             job.lease_count -= 1
             job.evaluation_lease_count -= not lease.train
-            if is_void and job.discard_times[1] == self.state.time:
-                self._discarded_seconds += seconds * fraction
-            if is_void and not self._is_discard_excessive(job):
+            if is_void:
                 job.ledger.erase(seconds * fraction, lease.start_time, time)
                 job.revoked_seconds += seconds * fraction
             if is_void and job.is_pending:
                 update_lag(job, 0.0, self.state.time)
             self._dispatcher.update_job(job, self.state.time)
-
-    def _is_discard_excessive(self, job: JobState) -> bool:
-        """Whether repaying the leases that the job revokes now would take the others' shares."""
-        slot_seconds = job.supply.box_count * job.supply.slots_per_lease * WINDOW_SECONDS
-        max_seconds = policy.MAX_DISCARD_FRACTION * slot_seconds
-        return job.is_discard_repeated(self.state.time) and self._discarded_seconds > max_seconds
 
     def on_lease_decided(self, lease: Lease) -> None:
         box, job = self.fleet.boxes[lease.box], self.jobs.get(lease.job)
@@ -359,9 +351,11 @@ class SchedulingObserver(StateObserver):
         is_child = parent and set(tasks) <= set(parent.job.tasks) <= self.state.tasks.keys()
         if parent and parent.is_pending and is_child:
             parts = self.divide_among_tasks(parent.job.tasks)
-            job.ledger.load(parent.ledger.save(now, sum(parts[name] for name in tasks)))
+            fraction = sum(parts[name] for name in tasks)
+            job.ledger.load(parent.ledger.save(now, fraction))
             job.is_pending, job.pending_since = True, parent.pending_since
             job.lag_seconds = parent.lag_seconds
+            job.revoked_seconds = parent.revoked_seconds * fraction
             if _is_running(self.state, job.job):  # Until it is planned, its leases keep their rank.
                 job.priority, job.target_slot_count = parent.priority, parent.target_slot_count
             job.totals, job.discard_times = job.ledger.get_totals(now), parent.discard_times

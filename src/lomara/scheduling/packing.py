@@ -102,6 +102,16 @@ def keep_slices(works: list[Work], best_slices: list[float], uplink_mbps: float)
     return slices if free >= -1e-12 * uplink_mbps else best_slices
 
 
+def _is_suspension_costly(work: Work) -> bool:
+    """An early seal may revoke a suspended lease, and a job at max_leases cannot replace one."""
+    job, is_suspended = work.job, work.held and not work.held.uplink_mbps
+    if job.may_seal_early and job.projected_lag > 0:
+        return True
+    return (
+        job.lag_seconds > policy.FLOOR_LAG_SECONDS and not is_suspended and job.is_owed_max_leases
+    )
+
+
 def can_wait(
     box: BoxState, empty: Packing, works: list[Work], waiting: list[Work], margin: float, now: float
 ) -> bool:
@@ -112,10 +122,7 @@ def can_wait(
     max_suspended_count, factor = box.capacity.max_suspended_leases, policy.ESTIMATE_TOLERANCE
     if not empty.has_resources_for(works + waiting):
         return False
-    # An early seal may revoke a suspended lease, which only a job without a lag can spare.
-    if len(waiting) > max_suspended_count or any(
-        w.job.may_seal_early and w.job.projected_lag > 0 for w in waiting
-    ):
+    if len(waiting) > max_suspended_count or any(map(_is_suspension_costly, waiting)):
         return False
     if not (box.is_speed_measured or box.times):
         factor = policy.UNMEASURED_MARGIN

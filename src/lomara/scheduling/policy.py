@@ -7,8 +7,8 @@ TARGET_SHARE = 0.96
 MIN_VICTIM_SHARE = 0.925
 # The target rises by at most this fraction for the device time that is lost with vanished boxes.
 MAX_LOSS_FRACTION = 0.08
-# Jobs' own aborts and changes are repaid up to this fraction of a window on a job's boxes.
-MAX_DISCARD_FRACTION = 0.05
+# The leases that a job's repeated aborts and changes revoke raise its projected lag up to this.
+MAX_DISCARD_LAG_SECONDS = 20.0
 # A job's present deficit of slots is projected this far, and added to its lag.
 HORIZON_SECONDS = 40.0
 # This much projected lag multiplies a job's priority by e.

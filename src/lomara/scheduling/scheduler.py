@@ -18,6 +18,7 @@ from lomara.scheduling.jobs import JobState
 from lomara.scheduling.last_starts import list_last_start_jobs
 from lomara.scheduling.ledger import SAMPLE_SECONDS, WINDOW_SECONDS, SavedLedger
 from lomara.scheduling.observer import SchedulingObserver
+from lomara.scheduling.overruns import record_overdue_training
 from lomara.scheduling.planner import list_claims
 from lomara.scheduling.preferences import Preferences
 from lomara.scheduling.scan_timer import ScanTimer
@@ -236,6 +237,13 @@ class Scheduler(SchedulingObserver):
             lag.apply_drf(jobs, claims, planner.capacity)
         for job in jobs:
             job.update_times(self.state)
+            record_overdue_training(job, self.fleet.boxes, now)
+            if is_plan_due or job.can_publish:
+                job.is_unsatisfiable = not job.can_publish and (
+                    0
+                    < job.supply.box_count
+                    < job.own_min_updates - self.fleet.count_offline_boxes(job)
+                )
         update_contention(jobs, planner.capacity[0])
         update_yielding(jobs, now)
         lag.update_peer_waits(jobs, now)
@@ -255,7 +263,6 @@ class Scheduler(SchedulingObserver):
         self._next_sample_time = now + SAMPLE_SECONDS
         hazard = self._vanished_slot_count / (self._exposure_seconds + WINDOW_SECONDS)
         self._vanished_slot_count *= 1 - SAMPLE_SECONDS / WINDOW_SECONDS
-        self._discarded_seconds *= 1 - SAMPLE_SECONDS / WINDOW_SECONDS
         self._exposure_seconds *= 1 - SAMPLE_SECONDS / WINDOW_SECONDS
         for job in self.jobs.values():
             # A lease that vanishes has run for half its time, and is more likely a long one.

@@ -31,6 +31,7 @@ class TrainingTime:
         "_count",
         "_declared_seconds",
         "_next_update_count",
+        "has_result",
         "is_calibrated",
         "seconds",
     )
@@ -38,6 +39,7 @@ class TrainingTime:
     def __init__(self, declared_seconds: float) -> None:
         self.seconds = self._declared_seconds = declared_seconds
         self.is_calibrated = False  # Most leases have ended, so the median has an upper bound.
+        self.has_result = False  # A lease has finished its training.
         self._bin_counts: Counter[int] = Counter()
         self._count = self._censored_count = 0
         self._next_update_count = 0.0
@@ -53,6 +55,16 @@ class TrainingTime:
         self.is_calibrated, self._censored_count = saved.is_calibrated, saved.censored_count
         self._bin_counts = Counter(saved.bin_counts)
         self._count = self._bin_counts.total()
+        self.has_result = self._count > 0
+
+    @property
+    def is_lower_bound(self) -> bool:
+        return not self.has_result and self.seconds > self._declared_seconds
+
+    def record_result(self) -> None:
+        """Drop the lower bound that record_overdue_training set while no lease had finished."""
+        if not self.has_result:
+            self.has_result, self.seconds = True, self._declared_seconds
 
     def add_sample(self, seconds: float, running_count: int) -> None:
         self._bin_counts[_get_bin(seconds)] += 1
