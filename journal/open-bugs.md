@@ -29,4 +29,5 @@ and "Proof" that the journal shows two cases that no rule can tell apart, or a b
 | 7.262 | `abort_seconds` costs versions or the share | `scheduling/test_aborts.py::test_box_without_suspension_waits_for_the_start_of_an_aborted_round`, `test_task_whose_leases_nearly_fill_abort_seconds_keeps_its_share` | Yes, for the share |
 | 14.3 | Links that slow down void a large task's suspended leases | `scheduling/test_known_misses.py::test_workload_keeps_the_share` | Yes |
 | 7.325 | A restore is refused after a downgrade | `deployment/test_restore_sequences.py::test_restore_accepts_current_records_after_a_downgrade` | Yes |
+| 7.390 | A task whose leases cannot finish publishes only in overdue rounds | `scheduling/test_understated_training.py::test_understated_task_yields_to_a_task_that_needs_every_box` | For its neighbour's share |
 | 10.13 | A positional trainer swaps tensors of equal shapes | `agent/test_returned_arrays.py::test_exchanged_copies_need_a_declared_order` | Yes, and proof |
