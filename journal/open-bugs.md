@@ -27,6 +27,7 @@ and "Proof" that the journal shows two cases that no rule can tell apart, or a b
 | 7.133 | `target_updates` costs a share | `scheduling/test_early_seals.py::test_surplus_of_a_task_with_target_updates_yields_to_another_share` | Yes |
 | 7.291 | Changes of a task cost its share | `scheduling/test_aborts.py::test_changes_that_discard_little_of_the_fleets_time_are_repaid` | Yes |
 | 7.262 | `abort_seconds` costs versions or the share | `scheduling/test_aborts.py::test_box_without_suspension_waits_for_the_start_of_an_aborted_round`, `test_task_whose_leases_nearly_fill_abort_seconds_keeps_its_share` | Yes, for the share |
+| 7.274 | Beside a task at `max_leases`, synchronous tasks miss the share | `scheduling/test_known_misses.py::test_workload_keeps_the_share` | Yes |
 | 14.3 | Links that slow down void a large task's suspended leases | `scheduling/test_known_misses.py::test_workload_keeps_the_share` | Yes |
 | 7.325 | A restore is refused after a downgrade | `deployment/test_restore_sequences.py::test_restore_accepts_current_records_after_a_downgrade` | Yes |
 | 7.390 | A task whose leases cannot finish publishes only in overdue rounds | `scheduling/test_understated_training.py::test_understated_task_yields_to_a_task_that_needs_every_box` | For its neighbour's share |

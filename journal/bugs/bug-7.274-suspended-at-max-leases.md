@@ -11,3 +11,11 @@ Two of the six seeds pass. Both designs move the shortfall to the synchronous ta
 | --- | --- |
 | No last start suspends such a job while it lags | One passes. The mean rose from 0.888 to 0.896. |
 | Its lag counts twice | Three pass, and the mean is 0.905. Not tried on the generated workloads. |
+
+## Narrowed
+
+The scheduling developer, a model, [traced](../share-traces.md) two causes. A lease that had started by another's grace period was suspended again at the next decision, for up to 400 s.
+And such a job's leases were suspended however far it lagged. Both are fixed, and `limited` now gets at least 0.902 on eight seeds, of which three missed.
+`test_task_at_max_leases_keeps_its_share_beside_synchronous_tasks` failed first.
+
+**Open:** on three of those seeds a synchronous task misses, with 0.866 to 0.899. On seed 4 it had 0.895 before, and gets 0.81 alone, by [K2](bug-K2-synchronous-share.md).

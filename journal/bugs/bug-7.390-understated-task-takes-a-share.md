@@ -8,3 +8,10 @@
 - **Cost:** the understated task loses share and updates in such a conflict.
 - **Open:** the scheduler learns of the error only from finished leases. If none can finish, a neighbour that needs every box in each round gets 0.80. That case is a strict expected failure.
   Counting the times of expired leases gave 0.805 instead of 0.804, and was dropped: the neighbour already lags 46 s when the first of them ends.
+
+## Leases that never finish
+
+The scheduling developer, a model, [fixed](../share-traces.md) the neighbour's loss. Until a lease of a job finishes, its running leases that are overdue twofold set its training time, so it yields
+before the first expiry. The neighbour rose from 0.80 to 0.94 in simulation, and from 0.886 to 0.917 on eight real agents. `test_understated_task_yields_before_any_of_its_leases_finishes` failed first.
+
+**Open:** the understated task still publishes only in overdue rounds, 4 versions in place of 3. The expected failure asks for 8.

@@ -3,7 +3,7 @@
 - **Found by:** the developers of an earlier round, models, in their own measurements.
 - **How it showed:** 193 of 200 generated workloads and 29 of 100 extreme ones kept the share.
 - **Cause and fix:** see the table. On seeds 3000 to 3099, which no tuning used, these fixes raised the passes from 93 to 96. The other four have 0.79 to 0.897.
-- **Test:** `tests/scheduling/test_generated_share.py`, whose workloads all missed first. `unequal-slices` and `raised-weight` in `tests/scheduling/test_known_misses.py` are strict expected failures.
+- **Test:** `tests/scheduling/test_generated_share.py`, whose workloads all missed first. `boxes-faster-than-declared` in `tests/scheduling/test_known_misses.py` is a strict expected failure.
 - **Cost:** 0.7% fewer versions and equal updates on 109 workloads. In a profile on 1,200 boxes, deciding a box took about a quarter longer.
 
 | Cause | Fix |
@@ -48,3 +48,9 @@ We compared the first five on 27 workloads that missed, 18 of them [without room
 | Letting a synchronous job's lag expire too | No mean changed by more than 0.001. |
 
 The follow-up tester, a model, ran synchronous and buffered tasks on real clusters with dropouts and failovers. See [K2](bug-K2-synchronous-share.md) and [7.274](bug-7.274-suspended-at-max-leases.md).
+
+## A task that could never publish
+
+The scheduling developer, a model, [traced](../share-traces.md) `unequal-slices` and `raised-weight`. Neither was lost to packing or to the weight. Each has a task with fewer boxes than
+`min_updates`, which the checker excludes and the scheduler served as starving. It now yields, and they rose from 0.887 to 0.913 and from 0.842 to 0.934.
+Both are now in `test_generated_share.py`, with the small `unsatisfiable-task`, which gave 0.77 first and now 0.92.

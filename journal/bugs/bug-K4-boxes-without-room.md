@@ -17,3 +17,5 @@ Letting a synchronous job's last start replace another offer on such a box lower
 Next: when a lease starts beside another, prefer the job that ends at about the same time, while a whole-box job lags.
 
 The follow-up tester, a model, read both regressions. In 6031, a whole-box job with short leases needs about 12 s more lag than the others to win a box. Counting such a job's lag above 16 s twice gave 0.903, but left `whole-boxes-without-room` at 0.837 and seed 24 at 0.870. There was no time to try it on the seeds that pass, so it is not in the scheduler. In 6033, the worst window ends 90 s after the task's entitlement rises 3.5 times, as in `raised-weight`.
+
+Seed 24 had [a task that could never publish](bug-K1-generated-workloads.md#a-task-that-could-never-publish), and rose from 0.897 to 0.931. Three further designs [failed](../share-traces.md#what-failed) on the other cases.
