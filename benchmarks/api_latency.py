@@ -28,12 +28,14 @@ from playwright.async_api import async_playwright
 from lomara.coordinator.dashboard import recent_shares
 from lomara.coordinator.dashboard.proxy import serve_dashboard
 from lomara.coordinator.replication import driver, snapshots
+from lomara.core.blobs import add_blob
 from lomara.core.cluster.requests import MAX_AUDIT_ENTRY_COUNT
-from lomara.core.state import AuditEntry, Mean, StoredBlob
+from lomara.core.state import AuditEntry, Mean
 from lomara.core.tasks.retention import MAX_VERSION_RECORD_COUNT
 from lomara.leadership.controller import Controller
 from lomara.protocol import routes
 from lomara.protocol.enrolment import decode_site_token
+from lomara.protocol.values import Blob
 from lomara.runtime.process import tune_process
 from lomara.security.certificates import create_private_key, create_signing_request
 from lomara.security.profile import load_profile
@@ -62,8 +64,7 @@ def fill_bounded_lists(state, sites):
         ]
         task.site_update_counts = dict.fromkeys(sites, 1000)
         for index in range(BLOBS_PER_TASK):
-            copies = {"store0": 0.0, "store1": 0.0}
-            state.blobs[f"0-{name}-{index}"] = StoredBlob(f"0-{name}-{index}", "", 1, copies, 1)
+            add_blob(state, Blob(f"0-{name}-{index}", "", 1, ["store0", "store1"]))
 
 
 @asynccontextmanager

@@ -10,10 +10,12 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from lomara.coordinator.api import metrics, pacing, transfers
 from lomara.coordinator.api.operations import statistics, tasks, versions
-from lomara.coordinator.dashboard import recent_shares
-from lomara.core.commands import ChangeTask, SubmitTask
+from lomara.coordinator.dashboard import fleet, recent_shares
+from lomara.core.commands import ChangeTask, SetSiteRules, SubmitTask
 from lomara.core.evaluations.state import ArraySum
-from lomara.core.state import SiteMeans
+from lomara.core.state import SiteMeans, SiteRules
+from lomara.core.tasks import storage_quotas
+from lomara.core.tasks.records import record_lease
 from lomara.protocol import routes
 from lomara.protocol.tasks import ModelInfo
 from lomara.testing.api_cluster import create_model, create_spec, wait_until
@@ -173,3 +175,43 @@ async def test_large_answer_is_refused_while_its_callers_earlier_ones_are_unsent
 
     assert (refusal.code, refusal.headers["Retry-After"]) == ("overloaded", "1")
     assert (await first).body == (await api_cluster.call(routes.GET_OPENAPI)).body
+
+
+@pytest.mark.parametrize("route", [routes.LIST_QUOTAS, routes.GET_METRICS], ids=lambda x: x.name)
+async def test_reserved_bytes_are_summed_in_steps(api_cluster, meter, route):
+    await submit_tasks(api_cluster)
+    meter.watch_function(storage_quotas, "compute_task_bytes")
+
+    assert (await api_cluster.call(route)).status == 200
+
+    assert meter.costs.total() == TASK_COUNT
+    assert max(meter.costs.values()) <= MAX_ITEMS_PER_ITERATION
+
+
+async def test_updates_of_sites_are_summed_in_steps(api_cluster, meter):
+    await submit_tasks(api_cluster)
+    for task in api_cluster.state.tasks.values():
+        record_lease(api_cluster.state, task, "site")
+    meter.watch_function(fleet, "can_access_tenant")
+
+    assert (await api_cluster.call(routes.LIST_SITES, node=api_cluster.leader)).status == 200
+
+    assert meter.costs.total() >= TASK_COUNT
+    assert max(meter.costs.values()) <= MAX_ITEMS_PER_ITERATION
+
+
+async def test_failing_boxes_are_found_in_steps(api_cluster, meter):
+    class Retries(dict):
+        pass
+
+    await submit_tasks(api_cluster)
+    await api_cluster.drivers[api_cluster.leader].execute(SetSiteRules("site", SiteRules()))
+    for task in api_cluster.state.tasks.values():
+        task.evaluation_retries = Retries()
+    meter.watch_function(Retries, "keys")
+    meter.watch_function(Retries, "items")
+
+    assert (await api_cluster.call(routes.LIST_SITE_BOXES, site="site")).status == 200
+
+    assert meter.costs.total() >= TASK_COUNT
+    assert max(meter.costs.values()) <= MAX_ITEMS_PER_ITERATION

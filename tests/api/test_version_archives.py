@@ -1,6 +1,7 @@
 """Archiving the records of old versions changes no answer of the API."""
 
 import pytest
+from support.blob_copies import set_copies
 
 from lomara.coordinator.api import archives as archiver
 from lomara.core.commands import ChangeTask, SetUnreadableBlobs
@@ -104,7 +105,7 @@ async def test_lost_archive_is_named_until_a_recovery_discards_it(api_cluster, m
     await start_task(api_cluster, 5)
     await archive_records(api_cluster, monkeypatch)
     state, blob_id = api_cluster.state, api_cluster.state.tasks["xray"].archives[0].blob_id
-    state.blobs[blob_id].copies = {}
+    set_copies(state, blob_id, [])
     await api_cluster.drivers[api_cluster.leader].execute(SetUnreadableBlobs([blob_id], []))
 
     reply = await api_cluster.call(routes.LIST_VERSIONS, task="xray")

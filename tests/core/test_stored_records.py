@@ -1,6 +1,7 @@
 """Bundles, evaluations, usage and sites' records after a loss, a restart or an upgrade."""
 
 import pytest
+from support.blob_copies import set_copies
 from support.scenario import Scenario
 from support.usage import START_TIME, get_usage
 
@@ -26,7 +27,7 @@ def push_bundle(scenario, blob):
 def test_repeated_push_replaces_an_archive_that_lacks_copies(scenario, holders):
     scenario.apply(commands.StartSession(link.WorkerInfo("node1/0", "node1", "", "", "", 1), "s"))
     first_id = push_bundle(scenario, scenario.create_blob())
-    scenario.state.blobs[first_id].copies = dict.fromkeys(holders, 0.0)
+    set_copies(scenario.state, first_id, holders)
 
     second_id = push_bundle(scenario, scenario.create_blob())
 
@@ -35,7 +36,7 @@ def test_repeated_push_replaces_an_archive_that_lacks_copies(scenario, holders):
 
 
 def test_push_that_cannot_replace_a_lost_archive_fails(scenario):
-    scenario.state.blobs[push_bundle(scenario, scenario.create_blob())].copies.clear()
+    set_copies(scenario.state, push_bundle(scenario, scenario.create_blob()), [])
     with pytest.raises(LomaraError, match="not stored on 2 nodes"):
         push_bundle(scenario, scenario.create_blob(["node0"]))
 

@@ -4,6 +4,7 @@ from collections import Counter
 
 from msgspec.structs import replace
 
+from lomara.core.blob_index import BlobIndex
 from lomara.core.jobs.demand import compute_demand
 from lomara.core.jobs.dormancy import is_dormant
 from lomara.core.leases.states import QUEUED_STATES
@@ -156,6 +157,15 @@ def _validate_references(state: ClusterState) -> None:
     del expected[None]
     blobs = state.blobs | state.remote_blobs
     assert {blob.id: blob.reference_count for blob in blobs.values()} == dict(expected)
+    assert describe_index(state.blob_index) == describe_index(BlobIndex(state.blobs.values()))
+
+
+def describe_index(index: BlobIndex) -> tuple[dict, dict]:
+    groups = {
+        frozenset(group.blobs): (group.nodes, group.former_holders, group.byte_count)
+        for group in index.list_groups()
+    }
+    return groups, {node: digests for node, digests in index.digests.items() if digests}
 
 
 def validate_cells(states: list[ClusterState]) -> None:

@@ -44,12 +44,12 @@ def test_one_plan_lists_a_bounded_number_of_sums_and_every_job_gets_a_turn(monke
     )
 
 
-def test_requests_for_all_inventories_share_one_scan():
+def test_requests_for_all_inventories_need_no_scan():
     leader = Leader()
     blobs = leader.controller.state.blobs = ScanCounter(leader.controller.state.blobs)
     leader.controller.inventories.request_inventories({node: [f"{node}/0"] for node in "abc"})
 
-    assert blobs.scan_count == 1
+    assert blobs.scan_count == 0
     _, orders = leader.controller.take_output()
     digests = [x.digests for y in "abc" for x in orders[f"{y}/0"] if type(x) is link.ListBlobs]
     assert digests == [{MODEL_ID: "digest"}, {MODEL_ID: "digest"}, {}]

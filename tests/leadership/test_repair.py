@@ -1,31 +1,27 @@
 """The orders for repairs, and the work of planning them with a long backlog of missing copies."""
 
 from collections import Counter
+from unittest import mock
 
 from support.leader import MODEL_ID, Leader
 
-from lomara.core.state import StoredBlob
+from lomara.core.blobs import add_blob, reconcile_copies
+from lomara.leadership import repair
 from lomara.leadership.repair import COPY_TIMEOUT_SECONDS, MAX_COPY_COUNT
 from lomara.protocol import link
+from lomara.protocol.values import Blob
 
 
-def test_planning_stops_when_every_node_has_its_limit_of_copies():
-    class CountingCopies(dict):
-        visit_count = 0
-
-        def keys(self):
-            CountingCopies.visit_count += 1
-            return super().keys()
-
-    leader = Leader()
+def test_planning_stops_when_every_node_has_its_limit_of_copies(monkeypatch):
+    leader, get_creation_time = Leader(), mock.Mock(return_value=0)
+    monkeypatch.setattr(repair, "_get_creation_time", get_creation_time)
     for index in range(30 * MAX_COPY_COUNT):
-        blob_id, copies = f"0-{index}", CountingCopies({"abc"[index % 3]: 0.0})
-        leader.controller.state.blobs[blob_id] = StoredBlob(blob_id, "digest", 1000, copies, 1)
+        add_blob(leader.controller.state, Blob(f"0-{index}", "digest", 1000, ["abc"[index % 3]]))
 
     deliveries = leader.collect_deliveries(link.CopyBlob, 5)
 
     assert Counter(node for node, _ in deliveries) == dict.fromkeys("abc", MAX_COPY_COUNT)
-    assert CountingCopies.visit_count < 2 * len(deliveries)
+    assert len(deliveries) <= get_creation_time.call_count < 2 * len(deliveries)
 
 
 def test_repeated_orders_go_to_one_worker_and_request_progress_reports():
@@ -36,7 +32,7 @@ def test_repeated_orders_go_to_one_worker_and_request_progress_reports():
         info = link.WorkerInfo(name, "a", "", "", "", 10**9)
         sessions[name] = controller.connect(link.LinkHello(info, None, 0.0))
     controller.disconnect(controller.state.workers["c/0"].info)
-    del controller.state.blobs[MODEL_ID].copies["a"]
+    reconcile_copies(controller.state, "a", lost=[MODEL_ID], found=[])
 
     deliveries = []
     for sequence in range(1, round(20 * COPY_TIMEOUT_SECONDS)):
@@ -57,10 +53,9 @@ def test_repeated_orders_go_to_one_worker_and_request_progress_reports():
 
 def test_latest_model_is_copied_before_newer_blobs_that_no_version_needs():
     leader = Leader()
-    blobs = leader.controller.state.blobs
-    del blobs[MODEL_ID].copies["b"]
+    reconcile_copies(leader.controller.state, "b", lost=[MODEL_ID], found=[])
     for blob_id in ("0-older", "0-newer"):
-        blobs[blob_id] = StoredBlob(blob_id, "digest", 1000, {"a": 0.0}, 1)
+        add_blob(leader.controller.state, Blob(blob_id, "digest", 1000, ["a"]))
 
     orders = leader.collect_orders(link.CopyBlob, 5)
 

@@ -4,6 +4,7 @@ from unittest import mock
 
 import pytest
 from msgspec.structs import replace
+from support.blob_copies import set_copies
 from support.leader import MODEL_ID, Leader
 from support.scenario import WORKER, Scenario
 
@@ -74,7 +75,7 @@ def test_task_continues_without_the_inputs_that_its_backup_lacks(is_sealed):
     scenario.upload(scenario.grant("a"))
     state, job = scenario.state, scenario.get_job()
     for blob_id in (job.optimizer_state_id, job.open_round.sums[0].blob_id):
-        state.blobs[blob_id].copies = {}
+        set_copies(state, blob_id, [])
     scenario.advance(60 if is_sealed else 1)
     worker_info = state.workers[WORKER].info
     scenario.apply(commands.RestoreBackup(7))

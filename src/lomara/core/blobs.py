@@ -54,7 +54,9 @@ def add_blob(state: ClusterState, blob: Blob) -> str:
     """Take one reference to a blob, recording it if it is new, and return its ID."""
     if blob.id not in state.blobs:
         copies = dict.fromkeys(blob.nodes, state.time)
-        state.blobs[blob.id] = StoredBlob(blob.id, blob.digest, blob.size, copies, 0)
+        stored = StoredBlob(blob.id, blob.digest, blob.size, copies, 0)
+        state.blob_index.add_blob(stored)
+        state.blobs[blob.id] = stored
     retain_blob(state, blob.id)
     return blob.id
 
@@ -81,7 +83,9 @@ def release_blob(context: Context, blob_id: str | None) -> None:
     stored.reference_count -= 1
     if stored.reference_count > 0:
         return
-    if state.blobs.pop(blob_id, None):
+    if blob_id in state.blobs:
+        state.blob_index.remove_blob(stored)
+        del state.blobs[blob_id]
         _delete_blob(context, blob_id)
     else:
         del state.remote_blobs[blob_id]
@@ -101,12 +105,16 @@ def discard_blobs(context: Context, blobs: Iterable[Blob]) -> None:
 def reconcile_copies(state: ClusterState, node: str, lost: list[str], found: list[str]) -> None:
     for blob_id in lost:
         if (stored := state.blobs.get(blob_id)) and node in stored.copies:
+            state.blob_index.remove_blob(stored)
             del stored.copies[node]
             if node not in stored.former_holders:
                 stored.former_holders += (node,)
+            state.blob_index.add_blob(stored)
     for blob_id in found:
         if stored := state.blobs.get(blob_id):
+            state.blob_index.remove_blob(stored)
             stored.copies[node] = state.time
+            state.blob_index.add_blob(stored)
 
 
 def get_blob(state: ClusterState, blob_id: str) -> Blob:

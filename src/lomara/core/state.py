@@ -3,11 +3,13 @@
 import math
 from collections import Counter
 from collections.abc import Iterable
+from functools import cached_property
 from itertools import zip_longest
 from typing import Literal
 
 from msgspec import Struct, field
 
+from lomara.core.blob_index import BlobIndex
 from lomara.core.cells.state import Peer, PendingSum, Quota, Reopening, RoundCount, SiteMove
 from lomara.core.evaluations.state import (
     ArraySum,
@@ -687,7 +689,7 @@ class EnrolmentToken(Struct, omit_defaults=True):
     user: InvitedUser | None = None
 
 
-class ClusterState(Struct):
+class ClusterState(Struct, dict=True):
     copy_count: int  # f+1
     time_scale: float = 1.0
     time: float = 0.0
@@ -754,6 +756,10 @@ class ClusterState(Struct):
     user_record_start: str = ""  # ISO 8601. If set, user_serials may lack earlier certificates.
     # By site: the history_id in the names of its residuals, if that is another cell's.
     residual_history_ids: dict[str, int] = {}
+
+    @cached_property
+    def blob_index(self) -> BlobIndex:
+        return BlobIndex(self.blobs.values())
 
     @property
     def is_root(self) -> bool:

@@ -3,11 +3,13 @@
 import math
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
+from itertools import filterfalse
 
+from lomara.core.blob_index import CopyGroup
 from lomara.core.blobs import is_expired
 from lomara.core.commands import ReconcileCopies
 from lomara.core.context import Context
-from lomara.core.state import StoredBlob, Task, Worker
+from lomara.core.state import Task, Worker
 from lomara.leadership.unlogged_versions import UnloggedVersion, list_unlogged_versions
 from lomara.protocol.link import Inventory, ListBlobs, WorkerInfo
 from lomara.protocol.values import get_blob_creation_time
@@ -21,6 +23,8 @@ SECOND_INVENTORY_DELAY_SECONDS = 3.0
 INVENTORY_TIMEOUT_SECONDS = 5.0
 # Without an answer for this long, they are also replaced.
 DISK_FAILURE_SECONDS = 20.0
+# Of one command. The node's copies do not count until the next inventories have dropped the rest.
+MAX_DROPPED_COPY_COUNT = 10_000
 
 
 @dataclass
@@ -55,6 +59,7 @@ class InventoryMonitor:
     def __init__(self, context: Context) -> None:
         self._context = context
         self._state = context.state
+        self._index = context.state.blob_index  # Built while a replica loads, not while it leads.
         # By node. A lookup inserts, also in the order of a set, so results sort the keys.
         self._disks: defaultdict[str, _Disk] = defaultdict(_Disk)
         self._unlogged_versions: list[UnloggedVersion] | None = None
@@ -115,12 +120,8 @@ class InventoryMonitor:
     def request_inventories(self, workers_by_node: dict[str, list[str]]) -> None:
         self._expire_after_new_drain()
         state = self._state
-        digests = {x: dict[str, str]() for x in workers_by_node if self._is_request_due(x)}
-        for blob in state.blobs.values() if digests else ():
-            for node in blob.copies:
-                if node in digests:
-                    digests[node][blob.id] = blob.digest
-        for node, node_digests in digests.items():
+        for node in filter(self._is_request_due, workers_by_node):
+            node_digests = self._index.digests[node].copy()
             # The first worker runs the scrub, which needs the digests.
             worker_name, disk = workers_by_node[node][0], self._disks[node]
             self._context.orders[worker_name].append(ListBlobs(state.time, node_digests))
@@ -141,21 +142,21 @@ class InventoryMonitor:
         state, disk = self._state, self._disks[node]
         if inventory.requested_time < disk.inventory_time:
             return None
-        file_ids, unverified_ids, lost_ids = set(inventory.blob_ids), set(), []
-        for blob in state.blobs.values():
-            if node not in blob.copies:
-                if blob.id in file_ids:
-                    unverified_ids.add(blob.id)
-            elif blob.id not in file_ids:
-                # A copy committed after the request may have been written after the listing.
-                if blob.copies[node] < inventory.requested_time or inventory.problem:
-                    lost_ids.append(blob.id)
-                elif blob.id in disk.file_ids:
-                    file_ids.add(blob.id)
+        file_ids, digests, lost_ids = set(inventory.blob_ids), self._index.digests[node], []
+        surplus_ids = sorted(file_ids.difference(digests))
+        unverified_ids = {blob_id for blob_id in surplus_ids if blob_id in state.blobs}
+        unlisted_ids = list(filterfalse(file_ids.__contains__, digests))
+        for blob_id in unlisted_ids:
+            # A copy committed after the request may have been written after the listing.
+            if state.blobs[blob_id].copies[node] < inventory.requested_time or inventory.problem:
+                lost_ids.append(blob_id)
+            elif blob_id in disk.file_ids:
+                file_ids.add(blob_id)
+        self._index.new_copy_ids[node] = set(unlisted_ids)
         unlogged_versions = self._list_unlogged_versions()
         self._context.deleted_blob_ids += [
             blob_id
-            for blob_id in inventory.blob_ids
+            for blob_id in surplus_ids
             if blob_id not in state.blobs
             and is_expired(state, blob_id)
             and not any(item.may_own_file(state, blob_id) for item in unlogged_versions)
@@ -171,7 +172,7 @@ class InventoryMonitor:
         if not lost_ids:
             return None
         self._expire_inventory(disk)  # The copies committed after the request may be lost too.
-        return ReconcileCopies(node, lost_ids, [])
+        return ReconcileCopies(node, lost_ids[:MAX_DROPPED_COPY_COUNT], [])
 
     def _list_unlogged_versions(self) -> list[UnloggedVersion]:
         if self._unlogged_versions is None:  # Only a replay adds one.
@@ -213,17 +214,23 @@ class InventoryMonitor:
             and not self.describe_problem(node)
         }
 
-    def count_holders(self, blobs: list[StoredBlob], nodes: set[str]) -> Counter[frozenset[str]]:
-        """Count the blobs by those of `nodes` that have their file."""
-        blob_ids = {blob.id for blob in blobs}
+    def count_holders(self, nodes: set[str]) -> dict[CopyGroup, Counter[frozenset[str]]]:
+        """Count each group's blobs by those of the confirmed `nodes` that have their file.
+
+        Only a copy that the node's last inventory did not list can lack its file.
+        """
         absent_nodes = defaultdict(set)  # By blob ID.
         for node in nodes:
-            disk = self._disks[node]
-            for blob_id in blob_ids - disk.file_ids:
-                if not disk.has_file(blob_id):
-                    absent_nodes[blob_id].add(node)
-        counts = Counter(frozenset(nodes - absent) for absent in absent_nodes.values())
-        return counts + Counter({frozenset(nodes): len(blobs) - len(absent_nodes)})
+            disk, new_copy_ids = self._disks[node], self._index.new_copy_ids
+            new_copy_ids[node] = new_copy_ids[node] - disk.file_ids
+            for blob_id in filterfalse(disk.has_file, new_copy_ids[node]):
+                absent_nodes[blob_id].add(node)
+        counts = {x: Counter({x.nodes & nodes: len(x.blobs)}) for x in self._index.list_groups()}
+        for blob_id, absent in absent_nodes.items():
+            group = self._index.get_group(self._state.blobs[blob_id])
+            counts[group][group.nodes & nodes] -= 1
+            counts[group][(group.nodes & nodes) - absent] += 1
+        return {group: +holder_counts for group, holder_counts in counts.items()}
 
     def find_unverified_files(self) -> dict[str, list[str]]:
         """Return the nodes that have a file which is not a copy, by blob ID."""

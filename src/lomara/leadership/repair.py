@@ -1,9 +1,12 @@
 """Counting the copies of blobs, and restoring the missing ones."""
 
-from collections import Counter, defaultdict
+import heapq
+from collections import Counter
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
-from itertools import chain
+from itertools import chain, takewhile
 
+from lomara.core.blob_index import CopyGroup
 from lomara.core.blobs import get_blob
 from lomara.core.commands import ReconcileCopies
 from lomara.core.context import Context
@@ -21,6 +24,7 @@ from lomara.protocol.link import (
     WorkerInfo,
 )
 from lomara.protocol.placement import rank_workers
+from lomara.protocol.values import get_blob_creation_time
 
 # Real seconds.
 SCAN_INTERVAL_SECONDS = 0.5
@@ -68,50 +72,53 @@ def estimate_redundancy(state: ClusterState) -> Redundancy:
     """Return the lower bounds that a replica knows without the leader's inventories."""
     live_nodes = _get_live_nodes(state)
     storage_nodes = live_nodes - set(state.draining_nodes)
-    blobs = _find_under_replicated(state, storage_nodes)
+    groups = _find_under_replicated(state, storage_nodes)
     return Redundancy(
-        len(blobs),
-        sum(live_nodes.isdisjoint(blob.copies) for blob in blobs),
-        unspread_count=len(_find_unspread(state, storage_nodes)),
+        sum(len(group.blobs) for group in groups),
+        sum(len(group.blobs) for group in groups if live_nodes.isdisjoint(group.nodes)),
+        unspread_count=sum(len(group.blobs) for group in _find_unspread(state, storage_nodes)),
     )
 
 
-def group_blobs_by_copies(state: ClusterState) -> dict[tuple[str, ...], list[StoredBlob]]:
-    """Return the blobs by the nodes of their copies, of which there are few combinations."""
-    groups = defaultdict(list)
-    for blob in state.blobs.values():
-        groups[tuple(blob.copies)].append(blob)
-    return groups
+def _find_under_replicated(state: ClusterState, nodes: set[str]) -> list[CopyGroup]:
+    return [x for x in state.blob_index.list_groups() if len(nodes & x.nodes) < state.copy_count]
 
 
-def _find_under_replicated(state: ClusterState, nodes: set[str]) -> list[StoredBlob]:
-    copy_count = state.copy_count
-    return [
-        blob for blob in state.blobs.values() if len(nodes.intersection(blob.copies)) < copy_count
-    ]
-
-
-def _find_unspread(state: ClusterState, nodes: set[str]) -> list[StoredBlob]:
+def _find_unspread(state: ClusterState, nodes: set[str]) -> list[CopyGroup]:
     """Return the blobs that have enough copies on `nodes`, but in too few of their zones."""
     rule = CopyRule(state.copy_count, state.zones)
     zone_count = rule.count_zones(nodes)
     if zone_count <= 1:
         return []
     return [
-        blob
-        for blob in state.blobs.values()
-        if len(holders := nodes.intersection(blob.copies)) >= rule.copy_count
+        group
+        for group in state.blob_index.list_groups()
+        if len(holders := nodes & group.nodes) >= rule.copy_count
         and rule.count_missing_copies(holders, zone_count)
     ]
 
 
-def _find_input_ids(state: ClusterState) -> set[str | None]:
-    """Return the blobs from which the next versions are computed."""
-    blob_ids: set[str | None] = set()
-    for job in state.jobs.values():
-        blob_ids.update((job.model_id, job.trunk_id, job.optimizer_state_id))
-        blob_ids.update(item.blob_id for x in list_pending_rounds(job) for item in x.sums)
-    return blob_ids
+def _list_inputs(state: ClusterState, groups: list[CopyGroup]) -> list[StoredBlob]:
+    """Return the blobs of `groups` from which the next versions are computed, newest first."""
+    blob_ids: list[str | None] = []
+    for job in state.jobs.values() if groups else ():
+        blob_ids += (job.model_id, job.trunk_id, job.optimizer_state_id)
+        blob_ids += (item.blob_id for x in list_pending_rounds(job) for item in x.sums)
+    blobs = _select_blobs(state, filter(None, reversed(blob_ids)), groups)
+    return sorted(blobs, key=_get_creation_time, reverse=True)
+
+
+def _select_blobs(
+    state: ClusterState, blob_ids: Iterable[str], groups: list[CopyGroup]
+) -> list[StoredBlob]:
+    """Return the blobs that are in one of `groups`."""
+    selected = set(groups)
+    blobs = filter(None, map(state.blobs.get, blob_ids))
+    return [blob for blob in blobs if state.blob_index.get_group(blob) in selected]
+
+
+def _get_creation_time(blob: StoredBlob) -> int:
+    return get_blob_creation_time(blob.id)
 
 
 def _get_live_nodes(state: ClusterState) -> set[str]:
@@ -165,26 +172,29 @@ class Repairer:
         state, inventories = self._state, self.inventories
         confirmed_nodes = inventories.find_confirmed_nodes(responsive_workers)
         counted_nodes = confirmed_nodes - set(state.draining_nodes)
-        usable_nodes, unverified = self._find_usable_nodes(), inventories.find_unverified_files()
+        usable_nodes = self._find_usable_nodes()
         redundancy = Redundancy(0, 0, confirmed_nodes=confirmed_nodes)
         rule = CopyRule(state.copy_count, state.zones)
         zone_count = rule.count_zones(usable_nodes - set(state.draining_nodes))
-        for copies, blobs in group_blobs_by_copies(state).items():
-            holder_counts = inventories.count_holders(blobs, confirmed_nodes.intersection(copies))
+        for group, holder_counts in inventories.count_holders(confirmed_nodes).items():
             for nodes, count in holder_counts.items():
                 if state.zones and len(zones := rule.get_zones(nodes)) <= 1:
-                    zones = zones or rule.get_zones(copies)
+                    zones = zones or rule.get_zones(group.nodes)
                     redundancy.confined_counts.update(dict.fromkeys(zones, count))
                 if len(counted := counted_nodes & nodes) < state.copy_count:
                     redundancy.under_replicated_count += count
                 elif zone_count > 1 and rule.count_missing_copies(counted, zone_count):
                     redundancy.unspread_count += count
-            if usable_nodes.isdisjoint(copies):
-                redundancy.unavailable_count += len(blobs)
-                for blob in blobs:
-                    holders = {*copies, *unverified.get(blob.id, ())}
-                    redundancy.last_copy_counts.update(holders)
-                    redundancy.former_copy_counts.update(set(blob.former_holders) - holders)
+            if usable_nodes.isdisjoint(group.nodes):
+                redundancy.unavailable_count += (count := len(group.blobs))
+                redundancy.last_copy_counts.update(dict.fromkeys(group.nodes, count))
+                former_holders = group.former_holders - group.nodes
+                redundancy.former_copy_counts.update(dict.fromkeys(former_holders, count))
+        unverified = inventories.find_unverified_files() if redundancy.unavailable_count else {}
+        for blob_id, file_nodes in unverified.items():
+            if usable_nodes.isdisjoint((blob := state.blobs[blob_id]).copies):
+                redundancy.last_copy_counts.update(file_nodes)
+                redundancy.former_copy_counts -= Counter({*file_nodes} & {*blob.former_holders})
         return redundancy
 
     def plan(self, workers: dict[str, Worker]) -> None:
@@ -199,15 +209,12 @@ class Repairer:
         storage = (storage_nodes, CopyRule(state.copy_count, state.zones))
         if storage != self._scanned_storage or state.time >= self._next_idle_scan_time:
             self._scanned_storage = storage
-            # The last are copied first.
-            blobs = _find_unspread(state, storage_nodes)
-            if under_replicated := _find_under_replicated(state, storage_nodes):
-                input_ids = _find_input_ids(state)
-                blobs += sorted(under_replicated, key=lambda blob: blob.id in input_ids)
-            idle_seconds = 0.0 if blobs else IDLE_SCAN_INTERVAL_SECONDS
+            under_replicated = _find_under_replicated(state, storage_nodes)
+            unspread = _find_unspread(state, storage_nodes)
+            idle_seconds = 0.0 if under_replicated or unspread else IDLE_SCAN_INTERVAL_SECONDS
             self._next_idle_scan_time = state.get_time_after(idle_seconds)
             self._drop_ended_copies(workers_by_node)
-            self._plan_copies(blobs, workers_by_node, usable_nodes)
+            self._plan_copies(under_replicated, unspread, workers_by_node, usable_nodes)
 
     def _find_usable_nodes(self) -> set[str]:
         return {x for x in _get_live_nodes(self._state) if not self.inventories.has_disk_failed(x)}
@@ -224,7 +231,11 @@ class Repairer:
         self._failed_nodes = {key: x for key, x in self._failed_nodes.items() if key in state.blobs}
 
     def _plan_copies(
-        self, blobs: list[StoredBlob], workers_by_node: dict[str, list[str]], usable_nodes: set[str]
+        self,
+        under_replicated: list[CopyGroup],
+        unspread: list[CopyGroup],
+        workers_by_node: dict[str, list[str]],
+        usable_nodes: set[str],
     ) -> None:
         state, unverified = self._state, self.inventories.find_unverified_files()
         rule = CopyRule(state.copy_count, state.zones)
@@ -254,6 +265,25 @@ class Repairer:
         def exclude_failed_nodes(blob_id: str, targets: list[str]) -> list[str]:
             return [node for node in targets if node not in self._failed_nodes.get(blob_id, ())]
 
+        def list_targets(copies: frozenset[str], file_nodes: Iterable[str] = ()) -> list[str]:
+            if copies.isdisjoint(workers_by_node):
+                targets = [node for node in file_nodes if node in nodes]
+            else:
+                excluded_nodes = {*copies, *state.draining_nodes}
+                targets = [node for node in nodes if node not in excluded_nodes]
+            if len(holders := storage_nodes & copies) >= rule.copy_count:  # It lacks only a zone.
+                zones = rule.get_zones(holders)
+                targets = [node for node in targets if rule.get_zone(node) not in zones]
+            return targets
+
+        def iterate_blobs(groups: list[CopyGroup]) -> Iterator[StoredBlob]:
+            """Yield the newest first, and leave a group once no node can take one of its blobs."""
+            iterators = [iterate_group(group) for group in groups]
+            return heapq.merge(*iterators, key=_get_creation_time, reverse=True)
+
+        def iterate_group(group: CopyGroup) -> Iterator[StoredBlob]:
+            return takewhile(lambda _: list_targets(group.nodes), reversed(group.blobs.values()))
+
         nodes = [node for node in workers_by_node if node in usable_nodes and has_capacity(node)]
         # A node checks its own file, which may be the last intact one, or else replaces it.
         for blob_id, file_nodes in unverified.items():
@@ -261,25 +291,18 @@ class Repairer:
             if targets and blob_id not in self._copies:
                 order_copy(blob_id, targets)
         # Unpublished sums and latest models come first, and within each kind the newest.
-        first_attempts = (blob for blob in reversed(blobs) if blob.id not in self._failed_nodes)
+        inputs = _list_inputs(state, under_replicated)
+        blobs = chain(inputs, iterate_blobs(under_replicated), iterate_blobs(unspread))
+        first_attempts = (blob for blob in blobs if blob.id not in self._failed_nodes)
         # Retries take turns behind them, or hopeless ones would keep all of a node's capacity.
-        failed_blobs = {blob.id: blob for blob in blobs if blob.id in self._failed_nodes}
-        retries = [failed_blobs[key] for key in self._failed_nodes if key in failed_blobs]
+        retries = _select_blobs(state, self._failed_nodes, under_replicated + unspread)
         for blob in chain(first_attempts, retries):
             if not nodes:
                 return
             if blob.id in self._copies:
                 continue
-            holders = storage_nodes.intersection(blob.copies)
-            if blob.copies.keys() & workers_by_node.keys():
-                excluded_nodes = {*blob.copies, *state.draining_nodes}
-                targets = [node for node in nodes if node not in excluded_nodes]
-            else:
-                targets = [node for node in unverified.get(blob.id, ()) if node in nodes]
-            if len(holders) >= rule.copy_count:  # It lacks only a zone.
-                zones = rule.get_zones(holders)
-                targets = [node for node in targets if rule.get_zone(node) not in zones]
-            if targets:
+            if targets := list_targets(frozenset(blob.copies), unverified.get(blob.id, ())):
+                holders = storage_nodes.intersection(blob.copies)
                 if not exclude_failed_nodes(blob.id, targets):
                     self._failed_nodes[blob.id].difference_update(targets)
                 targets = exclude_failed_nodes(blob.id, targets)

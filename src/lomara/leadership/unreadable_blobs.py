@@ -53,11 +53,15 @@ class UnreadableBlobMonitor:
 
     def _find_unreadable_blobs(self) -> set[str]:
         state = self._state
-        blobs = [blob for blob in state.blobs.values() if self._nodes.isdisjoint(blob.copies)]
-        if len(self._nodes) < state.copy_count:
-            # No task can store a sum, as while the cluster starts, so stopped nodes add no blob.
-            return {x.id for x in blobs if not x.copies or x.id in state.unreadable_blob_ids}
-        return {blob.id for blob in blobs}
+        # With too few nodes no task can store a sum, as while the cluster starts, so stopped nodes
+        # add no blob.
+        can_store, blob_ids = len(self._nodes) >= state.copy_count, set[str]()
+        for group in state.blob_index.list_groups():
+            if can_store or not group.nodes:
+                blob_ids.update(group.blobs if self._nodes.isdisjoint(group.nodes) else ())
+            elif self._nodes.isdisjoint(group.nodes):
+                blob_ids |= group.blobs.keys() & state.unreadable_blob_ids
+        return blob_ids
 
     def _review_leases(self) -> Iterator[PreemptLease]:
         """A box retries a download until its lease's deadline. Other leases end by themselves."""

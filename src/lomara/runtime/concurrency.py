@@ -133,6 +133,32 @@ class SingleFlight(Generic[_Result]):
             task.exception()  # Marks it as retrieved, in case every caller has left.
 
 
+class CallBatcher(Generic[_Result]):
+    """Calls share an execution that starts after each of them, so none gets an earlier result.
+
+    Executions start at least interval_seconds apart, and may overlap.
+    """
+
+    def __init__(
+        self, function: Callable[[], Coroutine[Any, Any, _Result]], interval_seconds: float
+    ) -> None:
+        self._function = function
+        self._interval_seconds = interval_seconds
+        self._flight = SingleFlight[_Result]()
+        self._start_count = 0
+        self._next_start_time = 0.0
+
+    async def run(self) -> _Result:
+        return await self._flight.run(str(self._start_count), self._execute)
+
+    async def _execute(self) -> _Result:
+        loop = asyncio.get_running_loop()
+        await asyncio.sleep(self._next_start_time - loop.time())
+        self._start_count += 1
+        self._next_start_time = loop.time() + self._interval_seconds
+        return await self._function()
+
+
 class ByteLimiter:
     """Bounds the bytes of concurrent operations. One may always run.
 

@@ -32,6 +32,7 @@ from lomara.coordinator.cluster_version import describe_pending_upgrade
 from lomara.coordinator.dashboard.fleet import (
     FleetCounter,
     FleetSummary,
+    add_site_counts,
     list_sites,
     summarize_fleet,
 )
@@ -50,6 +51,7 @@ from lomara.protocol.errors import RETRYABLE_CODES, LomaraError
 from lomara.protocol.gateway_api import GatewayList, GatewayStatus
 from lomara.protocol.usage_api import TenantList
 from lomara.protocol.versions import MAX_CLUSTER_VERSION
+from lomara.runtime.concurrency import CallBatcher
 from lomara.runtime.version import get_version
 from lomara.security.expiry import NODE_REMEDY, describe_expiry, read_expiry_time
 from lomara.security.identity import Identity
@@ -59,7 +61,9 @@ SAMPLES_PATH = "/v1/internal/samples"
 FLEET_PATH = "/v1/internal/fleet"
 # Real seconds.
 PROBE_TIMEOUT_SECONDS = 0.7
-STATUS_TIMEOUT_SECONDS = 2.0  # After this, the status comes from the local replica.
+STATUS_TIMEOUT_SECONDS = 2.0  # For the answers of other cells.
+QUORUM_POLL_SECONDS = 0.25
+SURVEY_INTERVAL_SECONDS = 0.05  # The least time between the starts of two surveys.
 MIN_SAMPLE_INTERVAL_SECONDS = 0.5
 GATEWAY_SITE_POLL_SECONDS = 1.0
 DOWNLOAD_CONFIRMATION_SECONDS = 8.0  # For which a download in progress waits for a leader.
@@ -89,6 +93,15 @@ class SiteOverview(NamedTuple):
     gateways: list[GatewayStatus]
 
 
+class _Survey(NamedTuple):
+    """The part of a status that is the same for every caller, and that none may change."""
+
+    cell_statuses: dict[int, bytes]
+    probes: dict[str, Probe]
+    voters: set[str]
+    cluster: ClusterConfig | None
+
+
 class LocalHandlers:
     def __init__(self, driver: Driver, node: NodeConfig, forwarder: LeaderForwarder) -> None:
         self._driver = driver
@@ -97,6 +110,7 @@ class LocalHandlers:
         self._certificate_expiry_time = read_expiry_time(node.credentials.certificate_path)
         self._endpoints = EndpointDirectory(node, forwarder.cells, forwarder.get_leader)
         self._fleet = FleetCounter()
+        self._surveys = CallBatcher(self._survey_cluster, SURVEY_INTERVAL_SECONDS)
         self._shares = ShareRecorder()
         self._supervisors = SupervisorClient(
             lambda other: node.get_address(other, SUPERVISOR_PORT),
@@ -206,7 +220,10 @@ class LocalHandlers:
 
     async def _summarize_fleet(self, identity: Identity) -> FleetSummary:
         controller = self._driver.controller
-        return summarize_fleet(controller.state, await self._fleet.get_totals(controller), identity)
+        summary = summarize_fleet(await self._fleet.get_totals(controller))
+        steps = add_site_counts(summary, controller.state, identity)
+        await self._forwarder.pacer.run_steps(create_flow(Priority.READS, identity), steps)
+        return summary
 
     async def _summarize_cells(self, identity: Identity) -> list[FleetSummary]:
         cells, body = self._forwarder.list_active_cells(), msgspec.json.encode(identity)
@@ -285,13 +302,10 @@ class LocalHandlers:
 
     async def describe_cluster(self, identity: Identity | None = None) -> api.ClusterStatus:
         names = [node.name for node in self._node.cluster.coordinators]
-        status, cell_statuses, probes, voters, cluster = await asyncio.gather(
-            self._summarize_cluster(identity),
-            self.list_cell_statuses(),
-            asyncio.gather(*map(self._probe_coordinator, names)),
-            self.find_voters(),
-            self._find_node_list(),
+        status, (answers, probe_by_name, voters, cluster) = await asyncio.gather(
+            self._summarize_cluster(identity), self._surveys.run()
         )
+        cell_statuses = [msgspec.json.decode(x, type=api.ClusterStatus) for x in answers.values()]
         if status.leader and cluster:
             status.pending_change = describe_pending_change(cluster, [status, *cell_statuses])
         elif status.leader:
@@ -304,8 +318,8 @@ class LocalHandlers:
                 zone.confined_blob_count = None
         status.zones = assess_zones(status.zones, cluster, voters, status.pending_change)
         status.node = self._node.name
-        probe_by_name = dict(zip(names, probes, strict=True))
-        demoted_name = "" if all(probes) else await self._find_demoted_name()
+        unreachable = [name for name in names if name not in probe_by_name]
+        demoted_name = await self._find_demoted_name() if unreachable else ""
         for node in status.nodes:
             node.is_demoted = node.name == demoted_name
             if node.name in names:
@@ -322,13 +336,36 @@ class LocalHandlers:
                 node.problem = "its coordinator does not answer" if node.worker_count else "down"
             if expiry_time := node.certificate_expiry_wall_time:
                 status.advice += describe_expiry(f"of node {node.name}", expiry_time, NODE_REMEDY)
-        versions = {name: probe.format_version for name, probe in probe_by_name.items() if probe}
+        versions = {name: probe.format_version for name, probe in probe_by_name.items()}
         if outdated_peers := list_outdated_nodes(versions):
             status.advice.insert(0, describe_outdated_peers(outdated_peers))
         elif status.leader is None:
-            unreachable = [name for name in names if probe_by_name[name] is None]
             status.advice.insert(0, _describe_missing_quorum(self._node.name, names, unreachable))
         return status
+
+    async def _survey_cluster(self) -> _Survey:
+        return _Survey(
+            *await asyncio.gather(
+                self._read_cell_statuses(),
+                self._collect_probes(),
+                self.find_voters(),
+                self._find_node_list(),
+            )
+        )
+
+    async def _read_cell_statuses(self) -> dict[int, bytes]:
+        """Omit a cell without a leader. Raise `overloaded` if a leader is only slow."""
+        answers = await self._post_to_live_cells(cluster_operations.get_status)
+        silent_cells = [x for x in self._forwarder.cells.list_cells() if x not in answers]
+        all_probes = await asyncio.gather(*map(self._collect_probes, silent_cells))
+        for cell, probes in zip(silent_cells, all_probes, strict=True):
+            if self._driver.leader and any(probe.role == "leader" for probe in probes.values()):
+                raise LomaraError(
+                    "overloaded",
+                    f"the leader of cell {cell} sent no status within "
+                    f"{STATUS_TIMEOUT_SECONDS:g} s; retry later",
+                )
+        return answers
 
     async def _find_node_list(self) -> ClusterConfig | None:
         try:
@@ -341,24 +378,32 @@ class LocalHandlers:
         return await self.query_live_cells(cluster_operations.get_status, api.ClusterStatus)
 
     async def query_live_cells(self, query: Query, answer_type: type[Answer]) -> list[Answer]:
+        answers = await self._post_to_live_cells(query)
+        return [msgspec.json.decode(answer, type=answer_type) for answer in answers.values()]
+
+    async def _post_to_live_cells(self, query: Query) -> dict[int, bytes]:
         body = msgspec.msgpack.encode(Envelope(query.__name__, identity=None))
         cells = self._forwarder.cells
-        answers = await cells.post_to_live_cells(FORWARDING_PATH, body, STATUS_TIMEOUT_SECONDS)
-        return [msgspec.json.decode(answer, type=answer_type) for answer in answers]
+        return await cells.post_to_live_cells(FORWARDING_PATH, body, STATUS_TIMEOUT_SECONDS)
 
     async def _confirm_access(self, identity: Identity | None) -> None:
         operation = cluster_operations.confirm_access.__name__
         await self._forwarder.call_leader(Envelope(operation, identity))
 
     async def _summarize_cluster(self, identity: Identity | None) -> api.ClusterStatus:
+        """Use the local replica only without a quorum. A slow read fails as any other does."""
         envelope = Envelope(cluster_operations.get_status.__name__, identity)
+        read = asyncio.create_task(self._forwarder.call_leader(envelope))
         try:
-            async with asyncio.timeout(STATUS_TIMEOUT_SECONDS):
-                encoded = await self._forwarder.call_leader(envelope)
-            return msgspec.json.decode(encoded, type=api.ClusterStatus)
-        except (LomaraError, TimeoutError) as error:
-            if isinstance(error, LomaraError) and error.code not in RETRYABLE_CODES:
+            while not read.done() and self._driver.leader is not None:
+                await asyncio.wait([read], timeout=QUORUM_POLL_SECONDS)
+            if read.done():
+                return msgspec.json.decode(read.result(), type=api.ClusterStatus)
+        except LomaraError as error:
+            if error.code not in RETRYABLE_CODES or self._driver.leader is not None:
                 raise
+        finally:
+            read.cancel()
         status = cluster_operations.summarize_cluster(
             self._driver.controller, self._node, is_leader=False
         )
@@ -406,17 +451,20 @@ class LocalHandlers:
     async def probe_format_versions(self) -> dict[str, int]:
         return {name: x.format_version for name, x in (await self._collect_probes()).items()}
 
-    async def _collect_probes(self) -> dict[str, Probe]:
+    async def _collect_probes(self, cell: int | None = None) -> dict[str, Probe]:
         names = [node.name for node in self._node.cluster.coordinators]
-        probes = await asyncio.gather(*map(self._probe_coordinator, names))
+        probes = await asyncio.gather(*(self._probe_coordinator(name, cell) for name in names))
         return {name: probe for name, probe in zip(names, probes, strict=True) if probe}
 
-    async def _probe_coordinator(self, name: str) -> Probe | None:
-        if name == self._node.name:
+    async def _probe_coordinator(self, name: str, cell: int | None) -> Probe | None:
+        """`cell` is None for this coordinator's own."""
+        if name == self._node.name and cell is None:
             return self._create_probe()
         try:
             async with asyncio.timeout(PROBE_TIMEOUT_SECONDS):
-                encoded = await self._forwarder.post_to_coordinator(name, PROBE_PATH, b"")
+                encoded = await self._forwarder.post_to_coordinator(
+                    name, PROBE_PATH, b"", cell=cell
+                )
         except (aiohttp.ClientError, OSError, LomaraError):
             return None
         return msgspec.json.decode(encoded, type=Probe)

@@ -1,5 +1,6 @@
 """Prometheus metrics: this process's own, and the cluster's as its replica knows them."""
 
+import collections
 from collections.abc import Iterator
 from itertools import chain, islice
 from typing import get_args
@@ -23,7 +24,7 @@ from lomara.coordinator.cells.task_counts import TaskLoads, get_total_load
 from lomara.coordinator.replication.driver import Driver
 from lomara.coordinator.zones import assess_zones
 from lomara.core.state import ClusterState, Task
-from lomara.core.tasks.storage_quotas import compute_reserved_bytes
+from lomara.core.tasks.storage_quotas import add_reserved_bytes
 from lomara.leadership.controller import Controller
 from lomara.protocol import api
 from lomara.protocol.cell_api import CellStatus
@@ -101,6 +102,10 @@ class ApiMetrics(Collector):
         if driver.leader is None or not self._has_every_cell():
             return
         controller, is_leader = driver.controller, driver.is_leader
+        reserved_bytes = collections.Counter[str]()
+        yield from add_reserved_bytes(reserved_bytes, controller.state)
+        for family in _collect_storage_metrics(controller.state, reserved_bytes):
+            parts.append(generate_latest(_FamilyCollector(family)))
         tasks = skip_deleted_tasks(controller.state, controller.state.tasks.values())
         texts: dict[str, list[bytes]] = {}  # By family, whose lines must be adjacent.
         while (group := list(islice(tasks, TASKS_PER_STEP))) or not texts:
@@ -155,7 +160,6 @@ class ApiMetrics(Collector):
         yield from collect_site_metrics(self.sites)
         yield from collect_gateway_metrics(self.gateways)
         yield from collect_version_metrics(status)
-        yield from _collect_storage_metrics(driver.controller.state)
         if driver.is_leader:
             yield from _collect_credit_metrics(status)
             yield _create_gauges(
@@ -166,9 +170,11 @@ class ApiMetrics(Collector):
             )
 
 
-def _collect_storage_metrics(state: ClusterState) -> Iterator[Metric]:
+def _collect_storage_metrics(
+    state: ClusterState, reserved_bytes: dict[str, int]
+) -> Iterator[Metric]:
     for name, description, values in (
-        ("reserved", "What a tenant's tasks can come to keep.", compute_reserved_bytes(state)),
+        ("reserved", "What a tenant's tasks can come to keep.", reserved_bytes),
         ("quota", "The limit on its reserved bytes.", state.storage_quotas),
     ):
         yield _create_gauges(f"tenant_{name}_bytes", description, "tenant", dict(values))

@@ -36,8 +36,8 @@ class CellClient:
 
     async def post_to_live_cells(
         self, path: str, body: bytes, timeout_seconds: float
-    ) -> list[bytes]:
-        """Omit the cells that do not answer in time."""
+    ) -> dict[int, bytes]:
+        """Return the answers by cell, without the cells that do not answer in time."""
 
         async def try_cell(cell: int) -> bytes | None:
             try:
@@ -45,7 +45,8 @@ class CellClient:
             except LomaraError:
                 return None
 
-        return list(filter(None, await asyncio.gather(*map(try_cell, self.list_cells()))))
+        answers = await asyncio.gather(*map(try_cell, cells := self.list_cells()))
+        return {cell: answer for cell, answer in zip(cells, answers, strict=True) if answer}
 
     async def post_to_cell(
         self, cell: int, path: str, body: bytes, timeout_seconds: float = CELL_TIMEOUT_SECONDS

@@ -3,22 +3,24 @@
 import asyncio
 import time
 from collections import Counter, defaultdict
+from collections.abc import Iterator
 from itertools import chain
 
 from msgspec import Struct
 from msgspec.structs import replace
 
 from lomara.coordinator.api.access import can_access_tenant
+from lomara.coordinator.api.calls import list_accessible_tasks
 from lomara.coordinator.api.failing_boxes import FailingBoxes
 from lomara.core.boxes.site_rules import get_site_rules
 from lomara.core.state import Box, ClusterState, TaskKey
 from lomara.leadership.controller import Controller
 from lomara.protocol import api
 from lomara.protocol.resources import RESOURCE_NAMES
+from lomara.runtime.concurrency import StepRunner
 from lomara.security.identity import Identity
 
 MAX_AGE_SECONDS = 1.0  # Real seconds for which all callers share one scan.
-_BOXES_PER_STEP = 1000  # About a millisecond of work.
 
 
 class FleetTotals:
@@ -59,22 +61,27 @@ class FleetTotals:
                 held[1] += lease.compute_units
                 held[2] += lease.uplink_mbps
 
+    def add_boxes(self, controller: Controller) -> Iterator[None]:
+        """Take one step for each running task, and one for each box."""
+        boxes, failing_boxes = dict(controller.state.boxes), FailingBoxes(controller)
+        yield from failing_boxes.collect_tasks(boxes.keys())
+        for box in boxes.values():
+            self.add_box(box, failing_boxes.is_failing(box.name))
+            yield
+
 
 class FleetCounter:
     def __init__(self) -> None:
         self._lock = asyncio.Lock()
+        self._runner = StepRunner()
         self._totals = FleetTotals()
         self._expiry_time = 0.0
 
     async def get_totals(self, controller: Controller) -> FleetTotals:
         async with self._lock:
             if time.monotonic() >= self._expiry_time:
-                totals, boxes = FleetTotals(), list(controller.state.boxes.values())
-                failing_boxes = FailingBoxes(controller)
-                for start_index in range(0, len(boxes), _BOXES_PER_STEP):
-                    for box in boxes[start_index : start_index + _BOXES_PER_STEP]:
-                        totals.add_box(box, failing_boxes.is_failing(box.name))
-                    await asyncio.sleep(0)
+                totals = FleetTotals()
+                await self._runner.run(totals.add_boxes(controller))
                 self._totals, self._expiry_time = totals, time.monotonic() + MAX_AGE_SECONDS
             return self._totals
 
@@ -90,33 +97,35 @@ class FleetSummary(Struct):
     error_counts: dict[str, int]  # By site.
 
 
-def summarize_fleet(state: ClusterState, totals: FleetTotals, identity: Identity) -> FleetSummary:
-    total_counts: Counter[str] = Counter()
-    update_counts: defaultdict[str, Counter[str]] = defaultdict(Counter)
+def summarize_fleet(totals: FleetTotals) -> FleetSummary:
+    """Return it without the counts of updates and errors."""
+    sites, held_amounts = list(totals.sites.values()), list(totals.held_by_tasks.items())
+    return FleetSummary(sites, totals.capacity, held_amounts, {}, {}, {})
+
+
+def add_site_counts(
+    summary: FleetSummary, state: ClusterState, identity: Identity
+) -> Iterator[None]:
+    """Take one step for each task, and one for each record of a task."""
+    total_counts, error_counts = summary.total_counts, summary.error_counts
     is_one_tenant = identity.role == "member"
-    for record in chain.from_iterable(state.task_records.values()):
-        if not can_access_tenant(identity, record.spec.tenant):
-            continue
-        for site, use in record.sites.items():
+    for record in chain.from_iterable(list(state.task_records.values())):
+        name = record.spec.name
+        for site, use in (
+            record.sites.items() if can_access_tenant(identity, record.spec.tenant) else ()
+        ):
             if use.update_count:
-                update_counts[site][record.spec.name] += use.update_count
-                total_counts[site] += use.update_count - (
+                counts = summary.update_counts.setdefault(site, {})
+                counts[name] = counts.get(name, 0) + use.update_count
+                shared_count = (
                     use.tenant_shared_update_count if is_one_tenant else use.shared_update_count
                 )
-    error_counts: Counter[str] = Counter()
-    for task in state.tasks.values():
-        if can_access_tenant(identity, task.spec.tenant):
-            error_counts.update(
-                {site: sum(x.values()) for site, x in task.site_error_counts.items()}
-            )
-    return FleetSummary(
-        list(totals.sites.values()),
-        totals.capacity,
-        list(totals.held_by_tasks.items()),
-        dict(update_counts),
-        total_counts,
-        error_counts,
-    )
+                total_counts[site] = total_counts.get(site, 0) + use.update_count - shared_count
+        yield
+    for task in list_accessible_tasks(state, identity):
+        for site, counts in task.site_error_counts.items():
+            error_counts[site] = error_counts.get(site, 0) + sum(counts.values())
+        yield
 
 
 def list_sites(state: ClusterState, cells: list[FleetSummary]) -> list[api.SiteStatus]:

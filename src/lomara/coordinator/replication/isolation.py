@@ -48,8 +48,11 @@ async def resign_when_isolated(
         # Workers read only from the nodes that have a session with the leader.
         holders: set[str] = set()
         if nodes != sufficient_nodes or unscanned_seconds >= IDLE_SCAN_SECONDS:
-            blobs = chain(state.blobs.values(), state.remote_blobs.values())
-            holders = {x for blob in blobs if nodes.isdisjoint(blob.copies) for x in blob.copies}
+            copy_sets = chain[Collection[str]](
+                (group.nodes for group in state.blob_index.list_groups()),
+                (blob.copies for blob in state.remote_blobs.values()),
+            )
+            holders = {x for copies in copy_sets if nodes.isdisjoint(copies) for x in copies}
             sufficient_nodes, unscanned_seconds = None if holders else nodes, 0.0
         # Receipts would rest on one zone, although one of these nodes runs in a second.
         rule = CopyRule(copy_count, state.zones)

@@ -4,8 +4,8 @@ It bounds what the tenant's tasks can come to keep, not what they have now. So i
 and never stops a round or deletes a version.
 """
 
-from collections import Counter
-from collections.abc import Iterable, Mapping
+from collections import Counter, deque
+from collections.abc import Iterable, Iterator, Mapping
 
 from lomara.core.compatibility import tracks_key_effects
 from lomara.core.evaluations.ranking import MAX_RANKING_COUNT, get_ranking
@@ -58,19 +58,26 @@ def compute_task_bytes(
 
 def compute_reserved_bytes(state: ClusterState, tenant: str | None = None) -> Counter[str]:
     """Return the bytes by tenant: of all, or only of `tenant`."""
-    totals, frozen_keys = Counter[str](), set()
-    for task in state.tasks.values():
-        if tenant not in (None, name := task.spec.tenant):
-            continue
-        totals[name] += compute_task_bytes(state, task, not task.has_ended)
+    totals = Counter[str]()
+    deque(add_reserved_bytes(totals, state, tenant), maxlen=0)
+    return totals
+
+
+def add_reserved_bytes(
+    totals: Counter[str], state: ClusterState, tenant: str | None = None
+) -> Iterator[None]:
+    """Like compute_reserved_bytes, with one step for each task."""
+    frozen_keys = set()
+    for task in [x for x in state.tasks.values() if tenant in (None, x.spec.tenant)]:
+        totals[name := task.spec.tenant] += compute_task_bytes(state, task, not task.has_ended)
         if (frozen := task.info.frozen) and (name, frozen.sha256) not in frozen_keys:
             frozen_keys.add((name, frozen.sha256))
             totals[name] += frozen.size
+        yield
     for bundle in state.bundles.values():
         for name in bundle.tenants:
             if tenant in (None, name):
                 totals[name] += state.get_stored_blob(bundle.blob_id).size
-    return totals
 
 
 def _format_megabytes(byte_count: int) -> str:

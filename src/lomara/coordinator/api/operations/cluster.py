@@ -21,7 +21,7 @@ from lomara.core.state import ClusterState, Worker
 from lomara.core.tasks.recovery import needs_recovery
 from lomara.leadership.controller import Controller
 from lomara.leadership.credits import UNLIMITED_CREDITS, Account
-from lomara.leadership.repair import estimate_redundancy, group_blobs_by_copies
+from lomara.leadership.repair import estimate_redundancy
 from lomara.protocol import api
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.versions import UNKNOWN_VERSION
@@ -46,9 +46,9 @@ def summarize_cluster(
     blob_counts: Counter[str] = Counter()
     blob_bytes: Counter[str] = Counter()
     draining_nodes = set(state.draining_nodes)
-    for copies, blobs in group_blobs_by_copies(state).items():
-        blob_counts.update(dict.fromkeys(copies, len(blobs)))
-        blob_bytes.update(dict.fromkeys(copies, sum([blob.size for blob in blobs])))
+    for group in state.blob_index.list_groups():
+        blob_counts.update(dict.fromkeys(group.nodes, len(group.blobs)))
+        blob_bytes.update(dict.fromkeys(group.nodes, group.byte_count))
     redundancy = controller.measure_redundancy() if is_leader else estimate_redundancy(state)
     worker_counts = Counter(info.node for info in state.list_node_workers())
     advice = _list_storage_advice(

@@ -1,17 +1,27 @@
 """Operations on the tenants' storage quotas."""
 
+from collections import Counter
+from collections.abc import Iterator
+
 from lomara.coordinator.api.access import can_access_tenant
 from lomara.coordinator.api.calls import Action, Call, Change, Query
 from lomara.coordinator.api.name_validation import check_tenant_exists
 from lomara.core.commands import SetStorageQuota
-from lomara.core.tasks.storage_quotas import compute_reserved_bytes
+from lomara.core.tasks.storage_quotas import add_reserved_bytes
 from lomara.protocol.quota_api import QuotaList, QuotaRequest, TenantQuota
 
 
 def list_quotas(call: Call) -> QuotaList:
-    quotas, reserved = call.state.storage_quotas, compute_reserved_bytes(call.state)
-    names = (x for x in sorted({*quotas, *reserved}) if can_access_tenant(call.identity, x))
-    return QuotaList([TenantQuota(name, quotas.get(name), reserved[name]) for name in names])
+    reserved = Counter[str]()
+
+    def describe_quotas() -> Iterator[TenantQuota]:
+        quotas = call.state.storage_quotas
+        for name in sorted({*quotas, *reserved}):
+            if can_access_tenant(call.identity, name):
+                yield TenantQuota(name, quotas.get(name), reserved[name])
+
+    call.builder.add_steps(add_reserved_bytes(reserved, call.state))
+    return QuotaList(call.builder.create_list(describe_quotas()))
 
 
 def set_quota(call: Call) -> Change:

@@ -2,6 +2,7 @@
 
 import time
 from collections import defaultdict
+from collections.abc import Iterator
 from typing import Any
 
 from msgspec.structs import replace
@@ -123,8 +124,14 @@ def list_cell_boxes(call: Call) -> site_api.BoxList:
     revoked_names = names if site in state.revoked["site"] else set(state.revoked["box"])
     boxes = [_describe_box(state, name, name in revoked_names) for name in sorted(names)]
     failing_boxes = FailingBoxes(call.controller)
-    for box in boxes:
-        box.failing_tasks = failing_boxes.list_tasks(box.name)
+
+    def add_failing_tasks() -> Iterator[None]:
+        yield from failing_boxes.collect_tasks(names)
+        for box in boxes:
+            box.failing_tasks = failing_boxes.list_tasks(box.name)
+            yield
+
+    call.builder.add_steps(add_failing_tasks())
     return site_api.BoxList(boxes)
 
 
