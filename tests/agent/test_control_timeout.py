@@ -1,9 +1,11 @@
 """When a box sends heartbeats, and how long it waits for their echoes."""
 
+import io
 import random
 import socket
 
 import pytest
+from websockets.frames import Frame, Opcode
 
 from lomara.agent.control import ControlConnection, HeartbeatTimers, encode_message
 from lomara.protocol.box import Heartbeat
@@ -60,4 +62,27 @@ async def test_heartbeat_is_sent_exactly_when_a_direction_has_been_idle(seed, mo
             if generator.random() < input_probability:
                 connection.on_message(b"grant")
                 input_tick = tick
+        connection.socket.abort()
+
+
+@pytest.mark.parametrize(("part_count", "is_delivered"), [(60, True), (30, False)])
+async def test_large_message_on_a_slow_link_is_no_silence(monkeypatch, part_count, is_delivered):
+    """The echoes are behind the message, of which one part arrives in each tick."""
+    grant, payloads = b"x" * 59_996, []
+    frame = io.BytesIO(Frame(Opcode.TEXT, grant).serialize(mask=False))
+    monkeypatch.setattr(WebSocket, "send_text", lambda _, payload: payloads.append(payload))
+    monkeypatch.setattr(SocketStream, "read_into", lambda _, view: frame.readinto(view[:1000]))
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        stream = SocketStream(socket.create_connection(server.getsockname()), 60.0)
+        connection = ControlConnection("worker", stream, b"", HeartbeatTimers())
+        connection.start_heartbeats(interval_seconds=1.0, timeout_seconds=3.0)
+        for index in range(60):
+            if index < part_count:
+                assert not stream.is_closing()
+                connection.socket._read_frames()
+            connection.count_tick()
+
+        assert (list(connection._inbox) == [grant]) == is_delivered
+        assert stream.is_closing() != is_delivered
+        assert len(payloads) >= part_count - 1  # The worker must hear from the box meanwhile.
         connection.socket.abort()

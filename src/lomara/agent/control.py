@@ -152,6 +152,9 @@ class ControlConnection:
             self._send_heartbeat(_count_ticks(self._schedule, 0.0))
 
     def count_tick(self) -> None:
+        if self.socket.has_new_input:  # Part of a large message, behind which the echoes wait.
+            self.socket.has_new_input = False
+            self._ticks_until_timeout, self._silent_tick_count = None, 0
         # Counting ticks instead of reading a clock keeps a pause of this process from being
         # mistaken for the worker's.
         if self._ticks_until_timeout == 0:
@@ -191,6 +194,7 @@ class ControlConnection:
             late_count = _DELAY_FACTOR * self._silent_tick_count * (self._silent_tick_count > 1)
             max_count = math.ceil(_MAX_SLOW_SECONDS / self._schedule.tick_seconds)
             self._slow_tick_count = max(min(late_count, max_count), self._slow_tick_count - 1)
+        self.socket.has_new_input = False
         self._ticks_until_timeout = None
         self._silent_tick_count = self._ticks_since_input = 0
         if is_channel_message(payload):

@@ -53,6 +53,7 @@ class WebSocket:
         "_next_read",
         "_protocol",
         "_sent_bytes",
+        "has_new_input",
         "stream",
     )
 
@@ -66,6 +67,7 @@ class WebSocket:
         max_message_bytes: int,
     ) -> None:
         self.stream = stream
+        self.has_new_input = False  # Set by any byte. The listener may clear it.
         self._listener: WebSocketListener | None = listener
         side = protocol.CLIENT if is_client else protocol.SERVER
         self._protocol = protocol.Protocol(side, max_size=max_message_bytes)
@@ -172,6 +174,7 @@ class WebSocket:
             byte_count, is_lost = 0, True
         else:
             is_lost = self.stream.is_closing()
+        self.has_new_input |= byte_count > 0
         connection = self._protocol
         connection.receive_data(bytes(view[:byte_count]))
         try:
