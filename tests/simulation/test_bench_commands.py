@@ -61,6 +61,7 @@ def test_interrupted_demo_leaves_no_process_or_file(tmp_path):
     assert list(tmp_path.iterdir()) == []
 
 
+@pytest.mark.exclusive  # Three programs must start within 10 s.
 def test_driver_and_shards_of_a_running_cluster_verify_together(cluster, tmp_path):
     (tmp_path / "workload.toml").write_text(WORKLOAD)
     profiles = cluster.directory
