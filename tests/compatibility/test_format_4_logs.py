@@ -75,7 +75,7 @@ def test_release_follows_this_leader_and_loads_its_snapshots(tmp_path):
         subprocess.run(command, env=os.environ | {"PYTHONPATH": str(python_path)}, check=True)
 
     source, paths = extract_release(tmp_path / "release"), (tmp_path / "own", tmp_path / "earlier")
-    run_script(DIRECTORY.parents[1], "record", "3", paths[0])
+    run_script(os.pathsep.join(sys.path), "record", "3", paths[0])
     run_script(source, "replay", *paths)
 
     for (_, _, snapshots), (_, _, expected) in zip(*map(read_logs, paths), strict=True):

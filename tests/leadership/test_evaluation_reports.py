@@ -10,7 +10,6 @@ from lomara.core.leases.lifecycle import find_lease
 from lomara.leadership.controller import Controller
 from lomara.leadership.expiry import (
     MAX_DEFERRAL_SECONDS,
-    MAX_PAUSE_SECONDS,
     PAUSE_GRACE_SECONDS,
     ExpiryQueue,
 )
@@ -103,5 +102,5 @@ def test_new_leader_keeps_an_evaluation_that_its_predecessor_deferred():
         expired_ids += successor.take_expired()
 
     assert not expired_ids
-    state.time += MAX_PAUSE_SECONDS + PAUSE_GRACE_SECONDS
+    state.time += PAUSE_GRACE_SECONDS
     assert successor.take_expired() == [lease_id]

@@ -15,7 +15,6 @@ DECISION_GRACE_SECONDS = 120.0
 # deferred reports, and for at most MAX_DEFERRAL_SECONDS past its lease's deadline.
 PAUSE_GRACE_SECONDS = 10.0
 MAX_DEFERRAL_SECONDS = 1800.0
-MAX_PAUSE_SECONDS = 30.0  # Of one pause.
 # A new leader adds the leases of this many boxes in each plan, so that its first grant waits for
 # no pass over the fleet.
 INDEXED_BOXES_PER_PLAN = 2000
@@ -44,11 +43,10 @@ class ExpiryQueue:
         return min(end_time, lease.deadline + max_seconds)
 
     def start_term(self) -> None:
-        """The previous leader may just have begun a pause, which is not logged."""
+        """A pause of the previous leader is not logged, and ends with this one's first frame."""
         self._unindexed_boxes = self._state.boxes.copy()
         self._term_start_time = self._state.time
-        seconds = MAX_PAUSE_SECONDS + PAUSE_GRACE_SECONDS
-        self._inherited_end_time = self._state.get_time_after(seconds)
+        self._inherited_end_time = self._state.get_time_after(PAUSE_GRACE_SECONDS)
 
     def _index_next_boxes(self) -> None:
         for name in list(islice(self._unindexed_boxes, INDEXED_BOXES_PER_PLAN)):

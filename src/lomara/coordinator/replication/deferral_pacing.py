@@ -6,11 +6,10 @@ the others too.
 
 import math
 
-from lomara.leadership.expiry import MAX_PAUSE_SECONDS
-
 MIN_PACED_BYTES = 64 * 1024  # Of a batch's deferred reports.
 # Real seconds. Only the rest of an append's duration shows a narrow link.
 FAST_APPEND_SECONDS = 0.15
+MAX_PAUSE_SECONDS = 30.0
 # The real seconds between appends of deferred reports, for each second of that rest.
 INTERVAL_FACTOR = 4.0
 

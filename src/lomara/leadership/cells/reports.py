@@ -197,7 +197,7 @@ def _estimate_backoff_count(scheduler: Scheduler, job: JobState) -> int:
         box.is_online and box.is_available(job) and now < box.failures.get(job.job.name, (0, 0))[1]
         for box in filter(None, map(scheduler.fleet.boxes.get, names))
     )
-    return count * len(job.backoff_boxes) // len(names)
+    return int(count) * len(job.backoff_boxes) // len(names)  # A frame takes no NumPy scalar.
 
 
 def _measure_supply(scheduler: Scheduler, job: JobState, backoff_count: int) -> JobSupply:
