@@ -83,6 +83,9 @@ With a buffer of 0.3 s and 120 s, release 0.5.0 had 59 receipts, and 8 in a run 
 A first version had 20. It resumed every 21 s, and whenever the leader was silent at all, which lost packets caused every few seconds.
 A queue under 0.2 s is not recognized. The least round trip then includes most of it, but that case was not measured.
 
+One process can mistake another of its node for such a program. In `benchmarks/narrow_links.py`, a worker's 80 connections exceeded 0.2 s with their least windows alone. It kept its limit, but its node's coordinator suspended its own at least three times in each of two runs.
+Both had 4 etcd members' losses of a leader and no further new leader, against 2 and 8 without the suspension. They had 6.0 and 5.9 updates a second, against 6.4 and 6.2; those sides also differ in [the spread](sum-bursts.md).
+
 ## The leader
 
 etcd's election timeout stays at 400 ms. Its guide asks for ten round trips, but it cannot change while etcd runs, and a failover takes up to twice that timeout. At 600 ms, a paused node that leads

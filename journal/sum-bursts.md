@@ -26,6 +26,10 @@ We had attributed those lags to the reducers' speed, and the bursts only to the 
 | `updates_per_hour` | 129,592 | 129,770 | 129,090 |
 | Median wait for a receipt, s | 19 | 22 | 24 |
 
+With `native` and a quarter of the fleet (`benchmarks/gateway_hold.py consortium 150 --fleet-scale 0.25 --duration-seconds 1500`), the busiest 10 s fell from 1,548 to 1,093 MB/s. The useful share went from 0.940 to 0.943, and the mean staleness from 0.53 to 0.58.
+
+All these runs counted a gateway's own sum in its spread. That needlessly widened it for two sites, and `simulation/test_virtual_gateways.py` failed by 0.3% of its traffic. It now counts only the other gateways, which is 2.5% less at 40.
+
 The other changes were measured only together, [at full size](full-size-after.md). There, sums waited at most about 20 s for memory, so the limit on leases never applied, and only unit tests cover its new form.
 
 ## Not built

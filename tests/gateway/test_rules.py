@@ -139,7 +139,8 @@ def test_large_quantized_sums_of_jobs_that_are_due_together_are_spread(base_vers
             )
             sum_counts[rule.get_hold_seconds(ticket, 0.0, 1) // 15] += 1
 
-    assert max(sum_counts.values()) < 0.3 * gateway_count * len(jobs)
+    max_fraction = 0.2 if base_version == 5 else 0.3
+    assert max(sum_counts.values()) < max_fraction * gateway_count * len(jobs)
 
 
 def test_round_that_waits_gets_the_update_at_once():

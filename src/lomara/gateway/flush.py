@@ -11,9 +11,9 @@ from lomara.protocol.gateways import MAX_HOLD_SECONDS, get_task_key
 from lomara.protocol.link import Directory, RoundDeadline
 from lomara.protocol.values import BYTES_PER_MEGABIT
 
-# Gateways' send times differ by as long as a sum from each takes at this rate, in cluster seconds,
-# and at most by the interval between two send times. Several large jobs that are due together share
-# the centre's links. See journal/sum-bursts.md.
+# A gateway's send time moves by up to the cluster seconds that a sum from each other one takes at
+# this rate, and at most by the interval between two send times. Several large jobs that are due
+# together share the centre's links. See journal/sum-bursts.md.
 SPREAD_BYTES_PER_SECOND = 33e6
 # And by this many real seconds for each gateway and job, since a small sum also costs a request,
 # fsynced copies and a commit.
@@ -130,9 +130,10 @@ class GatewayFlushRule(FlushRule):
             # Such leases tend to end together, so the last sum can be far larger than recent ones.
             real_seconds += self._expected_counts[ticket.sum_key] * size / ADD_BYTES_PER_SECOND
         phase = get_send_phase(self._gateway, ticket.job)
-        other_sum_count = (self._gateway_count - 1) * len(self.deadlines)
+        other_gateway_count = self._gateway_count - 1
+        other_sum_count = other_gateway_count * len(self.deadlines)
         overhead_seconds = self._clock.to_cluster_seconds(other_sum_count * SPREAD_SECONDS_PER_SUM)
-        spread_seconds = overhead_seconds + self._gateway_count * size / SPREAD_BYTES_PER_SECOND
+        spread_seconds = overhead_seconds + other_gateway_count * size / SPREAD_BYTES_PER_SECOND
         send_times = (
             compute_send_time(
                 now,
