@@ -3,9 +3,11 @@
 from unittest import mock
 
 from support.cells import Cell, Cells
+from support.scripted_cluster import ScriptedCluster, Site
 
 from lomara.core import commands
 from lomara.leadership.cells import reports
+from lomara.protocol.tasks import TaskSpec
 
 
 def test_drained_jobs_leases_are_visited_at_a_bounded_rate(monkeypatch):
@@ -37,3 +39,22 @@ def test_norms_of_jobs_that_are_due_together_take_several_scans(monkeypatch):
     scans = ["".join(job.name for job in reporter.iterate_due_samples()) for _ in range(4)]
 
     assert scans == ["ab", "cd", "e", ""]
+
+
+def test_report_with_one_failed_box_among_others_can_be_encoded():
+    sites = [Site("north", 1, 1, is_failing=True), Site("south", 1, 3)]
+    cluster = ScriptedCluster(sites, ["task"], cell_count=2)
+    keys = {"train_seconds": 20, "round_seconds": 60, "min_updates": 1}
+    cluster.submit_task(
+        TaskSpec(name="task", tenant="lab", dataset="data", trainer="trainer", **keys)
+    )
+    usable_counts = set()
+
+    for _ in range(40):  # Each step encodes the cell's report.
+        cluster.run_until(cluster.timeline.now + 0.25)
+        cell = cluster.cells[1].controller
+        if (job := cell.state.jobs.get("task")) and job.leases:
+            report = reports.create_job_report(cell.scheduler, cell.state, job, False)
+            usable_counts.add(report.usable_lease_count)
+
+    assert min(usable_counts) == 3

@@ -209,7 +209,7 @@ def _measure_supply(scheduler: Scheduler, job: JobState, backoff_count: int) -> 
     slot_count *= max(1 - backoff_count / max(supply.box_count, 1), MIN_SUPPLY_FRACTION)
     offering_count = float(scheduler.fleet.offering_counts[job.index])
     return JobSupply(
-        slot_count, supply.box_count, offering_count, job.lag_seconds, job.ledger.slot_count
+        slot_count, supply.box_count, offering_count, job.lag_seconds, float(job.ledger.slot_count)
     )
 
 
