@@ -1,6 +1,7 @@
 """ScriptRunner against NVFlare's own rules, without a cluster."""
 
 import math
+import os
 
 import numpy as np
 import pytest
@@ -135,7 +136,7 @@ def test_sample_count_is_nvflares_weight(value):
     ("source", "error_type"),
     [
         ("class DataError(Exception): pass\nraise DataError", "DataError"),
-        (SEND + "raise SystemExit(2)", "SystemExit"),
+        ("raise SystemExit(2)", "SystemExit"),
         ("import os\nos.kill(os.getpid(), 9)", "trainer_exited"),
         ("flare.receive()", "RuntimeError"),
     ],
@@ -145,6 +146,37 @@ def test_failure_keeps_its_error_type(tmp_path, source, error_type):
         train_model(create_runner(tmp_path, source), tmp_path)
 
     assert get_error_type(failure.value) == error_type
+
+
+@pytest.mark.parametrize("error", ["ValueError", "SystemExit(2)"])
+def test_sent_result_outlasts_a_later_error_which_is_logged(tmp_path, capfd, error):
+    result = train_model(create_runner(tmp_path, f"{SEND}raise {error}"), tmp_path)
+
+    assert result.model["weight"] == 0
+    assert error.partition("(")[0] in capfd.readouterr().err
+
+
+def test_script_may_run_itself_again_for_another_rank(tmp_path, monkeypatch):
+    """The replica makes the calls of NVFlare's Lightning callback."""
+    (packages := tmp_path / "packages").mkdir()
+    (packages / "sitecustomize.py").write_text("is_installations = True")
+    monkeypatch.setenv("PYTHONPATH", str(packages), prepend=os.pathsep)
+    source = """
+import sitecustomize, subprocess, sys
+assert sitecustomize.is_installations
+if sys.argv[1:] == ["replica"]:
+    flare.init(rank="1")
+    while flare.is_running():
+        print(flare.get_job_id(), flare.receive().current_round, flare.receive().params)
+        flare.api.clear()
+    sys.exit()
+output = subprocess.check_output([sys.executable, sys.argv[0], "replica"], text=True)
+assert output == "task 0 None\\n", output
+subprocess.check_call([sys.executable, "-c", "import sys; assert 'nvflare' not in sys.modules"])
+flare.send(flare.FLModel(params={"weight": flare.receive().params["weight"] + 1}))
+"""
+
+    assert train_model(create_runner(tmp_path, source), tmp_path).model["weight"] == 1
 
 
 def test_script_that_loads_by_position_is_refused(tmp_path):

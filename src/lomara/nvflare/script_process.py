@@ -2,6 +2,7 @@
 
 import contextlib
 import copy
+import json
 import math
 import os
 import pickle
@@ -13,6 +14,7 @@ from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from fractions import Fraction
 from numbers import Real
+from pathlib import Path
 from typing import IO, Any
 
 import numpy as np
@@ -31,11 +33,13 @@ from lomara.agent.work import WorkError
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.tensors import Array
 from lomara.protocol.tensors.arrays import convert_tensors
+from lomara.runtime.children import exit_with_parent
 from lomara.trainer import Model, Tensors
 
 TRAIN_TASK, EVALUATION_TASK = "train", "validate"
 # For the threads and the exit handlers that a script leaves, such as a writer of checkpoints.
 _EXIT_TIMEOUT_SECONDS = 10
+_REQUEST_VARIABLE = "LOMARA_NVFLARE_REQUEST"
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -81,7 +85,9 @@ def serve_request(descriptor: int) -> None:
         file.seek(0)
         request: ScriptRequest = pickle.load(file)
         file.truncate(0)
-        DataBus().put_data(CLIENT_API_KEY, _LeaseClientAPI(request, file, checks))
+        api = _LeaseClientAPI(request, file, checks)
+        DataBus().put_data(CLIENT_API_KEY, api)
+        offer_replicas(request)
         sys.argv, sys.path = request.argv, request.module_paths
         try:
             os.chdir(request.working_directory)
@@ -94,19 +100,37 @@ def serve_request(descriptor: int) -> None:
             if not isinstance(error, SystemExit) or error.code:
                 traceback.print_exception(error)
                 message = "".join(traceback.format_exception_only(error)).strip()
-                write_message(file, ScriptFailure(get_error_type(error), message))
+                if api.is_running():  # Otherwise its result stands, and the log has the error.
+                    write_message(file, ScriptFailure(get_error_type(error), message))
     signal.signal(signal.SIGALRM, signal.SIG_DFL)
     signal.alarm(_EXIT_TIMEOUT_SECONDS)
+
+
+def offer_replicas(request: ScriptRequest) -> None:
+    """Give a Client API to each replica: a process that runs the script again, for another device.
+
+    Lightning starts those as `python SCRIPT`, so only sitecustomize runs before them.
+    """
+    paths = (str(Path(__file__).with_name("startup")), os.environ.get("PYTHONPATH"))
+    os.environ["PYTHONPATH"] = os.pathsep.join(filter(None, paths))
+    os.environ["LOMARA_NVFLARE_SCRIPT"] = request.argv[0]
+    os.environ["LOMARA_NVFLARE_PATH"] = os.pathsep.join(request.module_paths)
+    os.environ[_REQUEST_VARIABLE] = json.dumps(vars(request) | {"model": None})
+
+
+def install_replica_api() -> None:
+    exit_with_parent(os.getppid())  # It would wait for the first process in a collective.
+    limit_bytecode_caching()
+    request = ScriptRequest(**json.loads(os.environ[_REQUEST_VARIABLE]))
+    DataBus().put_data(CLIENT_API_KEY, _ReplicaClientAPI(request))
 
 
 class _LeaseEnded(BaseException):
     """Ends a script that calls receive() again without checking is_running()."""
 
 
-class _LeaseClientAPI(InProcessClientAPI):  # type: ignore[misc]
-    def __init__(
-        self, request: ScriptRequest, reply_file: IO[bytes], checks: contextlib.ExitStack
-    ) -> None:
+class _SingleTaskClientAPI(InProcessClientAPI):  # type: ignore[misc]
+    def __init__(self, request: ScriptRequest) -> None:
         self._identity = {FLMetaKey.JOB_ID: request.job_id, FLMetaKey.SITE_NAME: request.site_name}
         exchange = {
             ConfigKey.EXCHANGE_FORMAT: request.framework,
@@ -117,24 +141,54 @@ class _LeaseClientAPI(InProcessClientAPI):  # type: ignore[misc]
         }
         task = {ConfigKey.TASK_NAME: request.task_name, ConfigKey.TASK_EXCHANGE: exchange}
         super().__init__(self._identity | task)
-        self._request, self._reply_file, self._checks = request, reply_file, checks
-        self._received: FLModel | None = None
+        self._request = request
         self._has_sent = False
-        self._check_params: Callable[[Tensors], None] = lambda params: None
 
     def is_running(self) -> bool:
         return not self._has_sent
+
+    def shutdown(self) -> None:
+        pass
+
+    def _create_model(self, params: Any) -> FLModel:
+        return FLModel(
+            params=params,
+            current_round=self._request.current_round,
+            total_rounds=self._request.total_rounds,
+            meta=dict(self._identity),
+        )
+
+
+class _ReplicaClientAPI(_SingleTaskClientAPI):
+    """As in NVFlare, a rank above 0 gets its params from rank 0, and sends nothing."""
+
+    def receive(self, timeout: float | None = None) -> FLModel:
+        if self._has_sent:
+            sys.exit()
+        return self._create_model(None)
+
+    def send(self, model: FLModel, clear_cache: bool = True) -> None:
+        self._has_sent = True
+
+    def clear(self) -> None:
+        """Lightning's callback calls this on every rank, once rank 0 has sent."""
+        self._has_sent = True
+
+
+class _LeaseClientAPI(_SingleTaskClientAPI):
+    def __init__(
+        self, request: ScriptRequest, reply_file: IO[bytes], checks: contextlib.ExitStack
+    ) -> None:
+        super().__init__(request)
+        self._reply_file, self._checks = reply_file, checks
+        self._received: FLModel | None = None
+        self._check_params: Callable[[Tensors], None] = lambda params: None
 
     def receive(self, timeout: float | None = None) -> FLModel:
         if self._has_sent:
             raise _LeaseEnded
         if self._received is None:
-            self._received = FLModel(
-                params=self._copy_params(),
-                current_round=self._request.current_round,
-                total_rounds=self._request.total_rounds,
-                meta=dict(self._identity),
-            )
+            self._received = self._create_model(self._copy_params())
             self._check_params = self._checks.enter_context(watch_optimizers(self._request.model))
             if "torch" in sys.modules:
                 from lomara.protocol.tensors.state_dict_loads import check_state_dict_loads
@@ -154,9 +208,6 @@ class _LeaseClientAPI(InProcessClientAPI):  # type: ignore[misc]
         self._check_params(result.params)
         write_message(self._reply_file, result)
         self._has_sent = True
-
-    def shutdown(self) -> None:
-        pass
 
     def _copy_params(self) -> Any:
         """Only now is PyTorch imported, because a script may first set its environment."""

@@ -26,6 +26,17 @@ def create_module_command(module: str, *arguments: str) -> list[str]:
     return [sys.executable, "-P", "-m", module, *arguments]
 
 
+def exit_with_parent(parent_pid: int) -> None:
+    """Make the kernel kill this process when the thread that started it ends."""
+    _bind_to_parent(ctypes.CDLL(None).prctl, parent_pid)
+
+
+def _bind_to_parent(prctl: Any, parent_pid: int) -> None:
+    prctl(_PR_SET_PDEATHSIG, int(signal.SIGKILL))
+    if os.getppid() != parent_pid:
+        os._exit(1)
+
+
 def start_child(
     arguments: Sequence[str],
     *,
@@ -42,9 +53,7 @@ def start_child(
     parent_pid = os.getpid()
 
     def bind_to_parent() -> None:
-        prctl(_PR_SET_PDEATHSIG, int(signal.SIGKILL))
-        if os.getppid() != parent_pid:
-            os._exit(1)
+        _bind_to_parent(prctl, parent_pid)
         if cores:
             os.sched_setaffinity(0, cores)
         if timer_slack_seconds:
