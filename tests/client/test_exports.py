@@ -8,6 +8,7 @@ import pytest
 from support.events import read_events
 
 from lomara.client import Client, TaskSpec
+from lomara.client.mlflow import _list_parameters
 from lomara.client.models import Model, encode_model
 from lomara.protocol.api import VersionInfo
 from lomara.protocol.tensors import compute_digest, view_tensors
@@ -126,3 +127,19 @@ def test_watcher_is_told_of_versions_that_the_cluster_has_dropped():
 
     assert [version.number for version in versions] == [1, 4, 5]
     assert warnings == ["study: the cluster no longer has the records of versions 2 to 3"]
+
+
+def test_mlflow_parameters_keep_config_keys_that_differ_only_in_refused_characters():
+    config = {"a/b": 1, "a_b": 2, "a:b": 3, "a_x2f_b": 4, "c/d": 5}
+    spec = create_spec("study", config=config)
+    task = SimpleNamespace(spec=spec, changes=[], best_version=0)
+
+    parameters = _list_parameters(task)
+
+    assert {x: y for x, y in parameters.items() if x.startswith("config.")} == {
+        "config.a_x2f_b_": "1",
+        "config.a_b": "2",
+        "config.a_x3a_b": "3",
+        "config.a_x2f_b": "4",
+        "config.c_d": "5",
+    }

@@ -15,6 +15,8 @@ from lomara.client.comparison import compare_tasks
 from lomara.client.session import Session
 from lomara.coordinator.api.operations.statistics import list_results
 from lomara.core import commands
+from lomara.core.blobs import release_blob
+from lomara.core.context import Context
 from lomara.core.leases.lifecycle import get_answer
 from lomara.core.tasks.changes import plan_change
 from lomara.core.tasks.forks import create_fork_spec
@@ -241,3 +243,34 @@ def test_comparison_warns_of_a_mean_that_two_configs_made(earlier_count):
     warnings = compare_all_tasks(scenario).warnings
 
     assert ["before and after a change" in x for x in warnings] == [True] * (earlier_count == 1)
+
+
+@pytest.mark.parametrize("cluster_version", [4, 5])
+def test_fork_from_before_a_change_of_the_optimizer_starts_at_zero(cluster_version):
+    scenario = Scenario()
+    scenario.submit()
+    publish_version(scenario)
+    update_task(scenario, optimizer={"name": "fedadam"})
+    publish_version(scenario)
+    scenario.state.cluster_version = cluster_version
+
+    if cluster_version == 4:
+        with pytest.raises(LomaraError, match="trained with another optimizer"):
+            fork_task(scenario)
+    else:
+        fork_task(scenario)
+        assert scenario.get_job("fork").optimizer_state_id is None
+
+
+def test_fork_back_to_a_versions_optimizer_does_not_silently_lose_its_state():
+    scenario = Scenario()
+    scenario.submit(optimizer=OptimizerSpec("fedadam"))
+    publish_version(scenario)
+    update_task(scenario, optimizer={"name": "fedavg"})
+    publish_version(scenario)
+    version = scenario.state.tasks["task"].versions[1]
+    release_blob(Context(scenario.state, mock.Mock()), version.optimizer_state_id)
+    version.optimizer_state_id = None  # As for a merged job.
+
+    with pytest.raises(LomaraError, match="no readable fedadam state"):
+        fork_task(scenario, optimizer={"name": "fedadam"})

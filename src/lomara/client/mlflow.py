@@ -1,6 +1,7 @@
 """A task's spec and metrics as an MLflow run. Requires the extra `lomara[mlflow]`."""
 
 import re
+from collections import Counter
 from collections.abc import Callable, Sequence
 
 import msgspec
@@ -13,6 +14,7 @@ from lomara.protocol.merge_patches import find_earlier_spec
 
 _RUN_STATUSES = {"finished": "FINISHED", "cancelled": "KILLED"}
 _MAX_PARAMETER_LENGTH = 6000  # MLflow's limit.
+_REFUSED_CHARACTER = re.compile(r"[^\w. -]")
 
 
 def write_run(
@@ -82,17 +84,26 @@ def _list_tags(task: TaskDetail) -> dict[str, str]:
 
 
 def _list_parameters(task: TaskDetail) -> dict[str, str]:
-    """Return the settings that trained the best version, or else the latest, as far as known.
-
-    A key of `config` may have characters that MLflow refuses.
-    """
+    """Return the settings that trained the best version, or else the latest, as far as known."""
     number = task.latest.number if task.best_version is None else task.best_version
     spec, unknown_keys = find_earlier_spec(task.spec, task.changes, number)
     texts = {
-        re.sub(r"[^\w. -]", "_", key): value
-        if isinstance(value, str)
-        else msgspec.json.encode(value).decode()
+        key: value if isinstance(value, str) else msgspec.json.encode(value).decode()
         for key, value in list_settings(spec).items()
         if value not in (None, ()) and key.partition(".")[0] not in unknown_keys
     }
-    return {key: text[:_MAX_PARAMETER_LENGTH] for key, text in texts.items()}
+    names = _create_parameter_names(list(texts))
+    return {names[key]: text[:_MAX_PARAMETER_LENGTH] for key, text in texts.items()}
+
+
+def _create_parameter_names(keys: list[str]) -> dict[str, str]:
+    """Replace each character that MLflow refuses by `_`, or by its code if names would collide."""
+    names = {key: _REFUSED_CHARACTER.sub("_", key) for key in keys}
+    counts = Counter(names.values())
+    for key in sorted(keys):
+        if names[key] != key and counts[names[key]] > 1:
+            name = _REFUSED_CHARACTER.sub(lambda match: f"_x{ord(match[0]):x}_", key)
+            while name in names.values():
+                name += "_"
+            names[key] = name
+    return names

@@ -27,7 +27,13 @@ from lomara.core.tasks.storage_quotas import check_submission_storage
 from lomara.core.updates.limits import find_version_norm
 from lomara.protocol.api import Parent
 from lomara.protocol.errors import LomaraError
-from lomara.protocol.merge_patches import Patch, apply_change, apply_patch, is_same_spec
+from lomara.protocol.merge_patches import (
+    Patch,
+    apply_change,
+    apply_patch,
+    find_earlier_spec,
+    is_same_spec,
+)
 from lomara.protocol.tasks import MOMENT_NAMES, TaskSpec
 
 _FREE_KEYS = ("dataset", "arrays", "weight", "state_from")  # They are fixed only within one task.
@@ -144,14 +150,19 @@ def _find_optimizer_state(
         state_id = job.optimizer_state_id
     if state_id is not None and state_id not in state.unreadable_blob_ids:
         return state_id
-    has_no_state = source.number == 0 or name != parent.spec.optimizer.name
+    source_spec, unknown_keys = parent.spec, list[str]()
+    if tracks_key_effects(state):
+        source_spec, unknown_keys = find_earlier_spec(parent.spec, parent.changes, source.number)
+    has_no_state = source.number == 0 or name != source_spec.optimizer.name
     if only_evaluates or (state_id is None and has_no_state):  # See lacks_optimizer_state.
         return None
+    causes = "merged, recovered or made by an earlier release"
+    if "optimizer" in unknown_keys or not tracks_key_effects(state):
+        causes = f"trained with another optimizer, {causes}"
     raise LomaraError(
         "conflict",
         f"version {source.number} of task {command.parent!r} has no readable {name} state of its "
-        "own: it was merged, recovered or made by an earlier release. Pass --reset-optimizer to "
-        "start that state at zero",
+        f"own: it was {causes}. Pass --reset-optimizer to start that state at zero",
     )
 
 
