@@ -54,7 +54,6 @@ The testers, all models, had no time for these. None was repeated with a control
 - `quantized` updates of hundreds of tiny tensors of different scales grew from 433 to 10,739 bytes.
 - An NVFlare box with `NUM_STEPS_CURRENT_ROUND=0` has weight 1, as in NVFlare, and counts toward `min_updates`.
 - A bfloat16 value on a histogram's edge can fall into the lower bin.
-- With gateways of one site at `min_sum_size` 8 and 2, the second would reject the site's `int8` updates.
 - A config change that reopens a finished task that only evaluates skips `check_active_count`.
 - The MLflow export and the dashboard lack the warning of 16.39. Another cell's result that is in flight during a change can be listed under the new config.
 - A trainer that hangs on a keyframe never makes the task drop it.

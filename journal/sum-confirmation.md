@@ -70,6 +70,35 @@ It applies below a `min_sum_size` of 8. That bound is an estimate, not a measure
 
 The scheduler learns the larger upload from each box's first lease. With two real agents, 4 MB updates and rounds of 5 s, no lease expired at 4 Mbit/s. At 1.5 Mbit/s each box's first lease did, and versions then came every 22 s.
 
+## Dither by value
+
+The first dither followed the model's dtype, and missed every other way to reach a grid ([16.67](bugs/bug-16.67-narrow-training-shows-members.md), [16.69](bugs/bug-16.69-undithered-held-updates.md)).
+`protocol/tensors/dither.py` now takes about 1,000 changed values of each tensor, and finds the coarsest floating-point dtype that holds 90% of them. The box adds that dtype's noise, and the gateway runs the same test on base + delta.
+
+Two boxes trained a float32 transformer layer with five steps of PyTorch's SGD, and returned float32. The table has the changed values of one box that a search of the grid recovered exactly from a sum with weights 317 and 1,209, in one run each.
+
+| Trained in | Dither by the model's dtype | By value |
+| --- | --- | --- |
+| bfloat16 | 99.2% | 4.2% |
+| float16 | 98.5% | 2.5% |
+| float32, rate 0.0001 | 91.1% | 0.2% |
+| float32, rate 0.1 | 0.0% | 0.0% |
+
+I had expected plain float32 to be safe. It is not if a change is below about 2¹² spacings of its value, as in fine-tuning.
+
+| CPU seconds for 25 million parameters, three runs on a busy machine | Before | After |
+| --- | --- | --- |
+| The box's encoding, float32 | 0.03 to 0.26 | 0.43 to 0.58 |
+| The box's encoding, bfloat16 | 0.45 to 0.58 | 0.57 to 0.80 |
+| The gateway's test, without reading the update | None | 0.04 to 0.09 |
+
+- Every dtype holds 0.5 or a count, and noise would make those wrong. So a dtype that no tensor declares needs evidence: distinct values that are not integers and use its last bit, with 32 significant bits together. One tensor's evidence covers the update's small tensors.
+- A mean of three members is on no binary grid, so a merged trunk is dithered by member.
+- The seed covers the whole update. With one for each block, a reader could have computed the noise of each candidate for a scalar.
+- Rejecting every lease that began before the rule failed the test of [7.232](bugs/bug-7.232-first-gateway-and-running-leases.md). The gateway now accepts such an update if its values are exact, since dither would not change it. A really trained one is rejected.
+- Rejected on paper: a flag in the upload, which would refuse every earlier agent and client; and noise relative to the delta, which hides a coarse grid only if it is as large as the signal.
+- Open: the noise of float32 is rounded away in base + delta, so the gateway cannot tell whether an agent of 0.5.0 omitted it. A trainer's own grid, such as that of sign-based steps, is like an integer's: noise that hides it changes the result.
+
 ## Short rounds
 
 With rounds shorter than leases, updates were dropped for lack of a partner on their version ([13.15](bugs/bug-13.15-pooled-updates-dropped.md)). A box gets its next lease only after its answer, so the gateway can align boxes without the leader.

@@ -67,6 +67,9 @@ class Disk:
 
 
 class SumWriter(GatewaySumWriter):
+    async def _check_dither(self, ticket, slot):
+        """An update has no values."""
+
     async def _compute_sum(self, batch):
         """A sum's contents are its members' weights."""
         return bytes(SLOT.size)

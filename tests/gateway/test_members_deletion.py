@@ -73,7 +73,7 @@ async def test_record_remains_while_a_member_cannot_be_deleted(writer, tmp_path,
         mock.patch.multiple(writer._held, save_update=mock.Mock(), delete_update=fail_deletion),
     ):
         for lease_id in LEASE_IDS:
-            ticket = mock.Mock(lease=lease_id, tasks=(), task_ids=())
+            ticket = mock.Mock(lease=lease_id, tasks=(), task_ids=(), is_dithered=False)
             update = create_update(lease_id)
             await writer.commit_update(ticket, mock.Mock(), mock.Mock(), "", update)
 

@@ -14,7 +14,7 @@ from support.gateway_updates import create_update
 
 from lomara.aggregation import validate_update
 from lomara.aggregator.commit import Batch
-from lomara.aggregator.sums import SpooledUpdate
+from lomara.aggregator.sums import SpooledUpdate, SumWriter
 from lomara.aggregator.tickets import create_ticket
 from lomara.core.leases.lifecycle import find_lease
 from lomara.gateway.policy import GatewayPolicy
@@ -132,6 +132,51 @@ def test_gateway_accepts_only_an_encoding_that_its_site_is_leased(
 )
 def test_native_lease_of_a_small_sum_is_dithered(min_sum_size, cluster_version, expected):
     assert create_order("native", min_sum_size, cluster_version)[1].terms.is_dithered is expected
+
+
+def test_lease_is_dithered_for_its_own_gateway_if_another_has_a_large_min_sum_size():
+    site = Site(2, "a")
+    site.start_gateway("other", 8)
+    site.submit(encoding="int8")
+
+    assert find_lease(site.state, site.grant("a")).is_native_forced
+
+
+@pytest.mark.parametrize(
+    ("granted_sum_size", "dtype", "is_dithered", "expected_error"),
+    [
+        (2, ml_dtypes.bfloat16, True, None),
+        (2, ml_dtypes.bfloat16, False, "rounded to BF16 without dither.*upgrade"),
+        (2, np.float32, False, None),
+        (1, ml_dtypes.bfloat16, False, "rounded to BF16 without dither.*predates"),
+        (1, np.float32, False, "rounded to F32 without dither.*predates"),
+    ],
+)
+async def test_gateway_checks_the_dither_of_an_update(
+    granted_sum_size, dtype, is_dithered, expected_error
+):
+    state, ticket = grant_lease("native", granted_sum_size)
+    trained = np.random.default_rng(0).normal(size=SIZE).astype(dtype)
+    body = encode_update(MODEL, {"weight": trained, "count": np.array(3)}, is_dithered=is_dithered)
+    context = mock.Mock(policy=GatewayPolicy(min_sum_size=2), get_memory_share=round)
+    context.compute_threads.run = asyncio.to_thread
+    context.memory_cache.get.return_value = MODEL
+    context.link.get_cluster_time.return_value = state.time
+    slot, held = mock.AsyncMock(), mock.Mock()
+    slot.load_data.return_value = body.data
+    with (
+        contextlib.closing(GatewaySumWriter(context, held, None)) as writer,
+        mock.patch.object(SumWriter, "commit_update") as commit_update,
+        pytest.raises(LomaraError, match=expected_error)
+        if expected_error
+        else contextlib.nullcontext(),
+    ):
+        writer.set_deadlines(create_round_deadlines(state, state.jobs.values()))
+        update = create_update(ticket.lease, 1.0, 1)
+        await writer.commit_update(ticket, parse_layout(MODEL), slot, "", update)
+
+    assert commit_update.called == (expected_error is None)
+    held.delete_update.assert_called_once_with(ticket.lease)
 
 
 def encode_step_counts(dtype, step_counts, is_dithered):

@@ -57,6 +57,7 @@ class Ticket(Record):
     frozen: Blob | None = None
     pools_head_work: bool = False  # As in LeaseTerms.
     accepts_fractional_counts: bool = False  # As in Grant.
+    is_dithered: bool = False  # As in Grant.
 
     @property
     def expiry_time(self) -> float:
@@ -120,6 +121,7 @@ def create_ticket(terms: LeaseTerms, lease: LeaseOrder, site: str) -> Ticket:
     ticket.patches = terms.patches
     ticket.pools_head_work = terms.pools_head_work
     ticket.accepts_fractional_counts = terms.accepts_fractional_counts
+    ticket.is_dithered = terms.is_dithered
     ticket.quantization = terms.quantization
     ticket.frozen = terms.frozen.blob if terms.frozen else None
     return ticket

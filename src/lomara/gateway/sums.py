@@ -12,6 +12,7 @@ import msgspec
 from lomara.agent.site.egress import EgressLog
 from lomara.aggregation.forwarding import get_forwarded_size
 from lomara.aggregator.commit import Batch, SumCommitter
+from lomara.aggregator.context import COMPUTE_THREAD_COUNT
 from lomara.aggregator.sums import SpooledUpdate, SumDeferredError, SumWriter, UnusableUpdatesError
 from lomara.aggregator.tickets import SumKey, Ticket
 from lomara.gateway.confirmations import SumConfirmations
@@ -40,10 +41,11 @@ from lomara.gateway.update_store import HeldUpdates, UpdateRecord
 from lomara.protocol import link
 from lomara.protocol.box import Receipt, Rejection
 from lomara.protocol.errors import RETRYABLE_CODES, LomaraError
-from lomara.protocol.gateways import MAX_SUM_SIZE, needs_native_update
+from lomara.protocol.gateways import MAX_SUM_SIZE, needs_dithered_update, needs_native_update
 from lomara.protocol.limits import NormExcess
 from lomara.protocol.sum_members import SumBase, SumMembers, create_sum_base
-from lomara.protocol.tensors import Layout, compute_digest
+from lomara.protocol.tensors import Layout, compute_digest, view_tensors
+from lomara.protocol.tensors.dither import find_undithered_dtype
 from lomara.protocol.values import parse_lease_id
 from lomara.storage.disk_threads import DiskThreads
 from lomara.storage.spool import Slot
@@ -147,6 +149,7 @@ class GatewaySumWriter(SumWriter):
         self.members_error: str | None = None  # Of the last attempt to save a sum's members.
         self._threads = DiskThreads("held", _DISK_THREAD_COUNT)
         self._has_deadlines = asyncio.Event()
+        self._dither_checks = asyncio.Semaphore(COMPUTE_THREAD_COUNT)  # Each loads an update.
         self._held_lease_ids: set[str] = set()
         self._box_lease_ids: dict[str, set[str]] = {}  # Those in `_members`, by box.
         self._reservations: dict[str, tuple[link.ReserveMembers, _ReservationReply]] = {}
@@ -185,6 +188,28 @@ class GatewaySumWriter(SumWriter):
                 f"min_sum_size={self._min_sum_size}, which would show each of its updates",
             )
 
+    async def _check_dither(self, ticket: Ticket, slot: Slot) -> None:
+        """The lease may predate min_sum_size, and an earlier agent ignores its is_dithered."""
+        context = self._context
+        async with self._dither_checks:
+            model = context.memory_cache.get(ticket.model.id) or await context.load_model(ticket)
+            data = await slot.load_data()
+            dtype = await context.compute_threads.run(
+                lambda: find_undithered_dtype(
+                    view_tensors(model), view_tensors(data), may_be_dithered=ticket.is_dithered
+                )
+            )
+        if dtype is None:
+            return
+        message = (
+            f"the update's values are rounded to {dtype} without dither, so a sum with "
+            f"min_sum_size={self._min_sum_size} could show them"
+        )
+        if not ticket.is_dithered:
+            raise LomaraError("conflict", f"{message}; lease {ticket.lease} predates that rule")
+        advice = "upgrade the box's agent and its trainer's interpreter, or train in float32"
+        raise LomaraError("invalid", f"{message}; {advice}")
+
     async def poll_sum(self, ticket: Ticket, sums: list[SumMembers]) -> SumProposal:
         self._confirmations.record_request(ticket.lease, sums)
         return await self._confirmations.wait_for_reply(ticket.lease)
@@ -221,7 +246,11 @@ class GatewaySumWriter(SumWriter):
         try:
             if needs_native_update(ticket.encoding, self._min_sum_size):
                 self.check_ticket(ticket)  # A restored update was first checked without deadlines.
-        except LomaraError:
+            if needs_dithered_update(ticket.encoding, self._min_sum_size) and (
+                ticket.is_dithered or self._gateway_rule.forces_native_updates(ticket)
+            ):
+                await self._check_dither(ticket, slot)
+        except (LomaraError, OSError):
             await self._delete_held_update(lease_id, is_acknowledged=False)
             raise
         self._partners.record_update(ticket, self._context.link.get_cluster_time())

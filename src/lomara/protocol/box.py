@@ -304,7 +304,7 @@ class Grant(Message, tag="grant"):
     has_exact_statistics: bool = False  # An `int8` update should send them exact.
     # A `quantized` update may have scaled chunks, and an `int8` one bfloat16 tensors.
     has_slice_scales: bool = False
-    is_dithered: bool = False  # A `native` update should hide the spacing of narrow floats.
+    is_dithered: bool = False  # A `native` update should hide the grid of its trained values.
     accepts_fractional_counts: bool = False  # A sample count may be a positive float.
 
     @property

@@ -533,7 +533,7 @@ class RoundDeadline(Record):
     latest_version: int = 0
     is_cancelled: bool = False  # No lease follows, so an update that is in no sum never will be.
     accepts_incomplete_sums: bool = False  # A leader of an earlier release has no SumIncomplete.
-    forces_native_updates: bool = False  # The leader's leases follow needs_native_update.
+    forces_native_updates: bool = False  # The leader's leases follow needs_dithered_update.
 
 
 class RoundDeadlines(Tagged):

@@ -48,6 +48,7 @@ from lomara.protocol.tensors import (
     select_member_tensors,
     view_tensors,
 )
+from lomara.protocol.tensors.dither import create_dither
 from lomara.protocol.tensors.frozen import select_names
 from lomara.protocol.tensors.normalization import is_statistic
 from lomara.protocol.tensors.positions import TensorOrderError, check_returned_arrays
@@ -262,9 +263,13 @@ class Execution:
         base = view_tensors(self._base)
         trained_tasks = [task for task in models if counts[task]] or list(models)
         deltas: dict[str, list[Array]] = {task: [] for task in models}
+        trunk = {name: base[name] for name in self._trunk_names}
+        if any(x[name].shape != trunk[name].shape for x in models.values() for name in trunk):
+            raise WorkError("invalid_tensors")
+        # A mean of rounded values is on a grid too, but on none that encode_update can find.
+        dithered_tasks = trained_tasks if self._request.is_dithered else []
+        dithers = {task: create_dither(trunk, models[task]) for task in dithered_tasks}
         for name in self._trunk_names:
-            if any(model[name].shape != base[name].shape for model in models.values()):
-                raise WorkError("invalid_tensors")
             if base[name].dtype.kind in "biu":
                 mean = _average_integers(base[name], [models[x][name] for x in trained_tasks])
             else:
@@ -273,7 +278,12 @@ class Execution:
                 # A sum of the values would round a constant tensor, or overflow.
                 initial = base[name].astype(dtype)
                 changes = {task: x[name].astype(dtype) - initial for task, x in models.items()}
-                mean = np.asarray(initial + np.mean([changes[x] for x in trained_tasks], axis=0))
+                change = np.mean([changes[x] for x in trained_tasks], axis=0)
+                for task, dither in dithers.items():
+                    if name in dither.dtypes:
+                        noise = dither.create_noise(name, models[task][name], changes[task])
+                        change = change + noise / len(dithers)
+                mean = np.asarray(initial + change)
                 # Statistics follow the shared inputs, and would pull every cosine toward 1.
                 if not is_statistic(name, self._request.buffer_tensors):
                     for task in models:

@@ -146,6 +146,9 @@ def create_lease(state: ClusterState, box: Box, job: Job, grant: GrantLease) -> 
     if train and (quantization := choose_lease_quantization(state, job, box)):
         lease.quantization, lease.upload_bytes = quantization, quantization.max_bytes
     min_sum_size = state.gateway_sites.get(box.site, 1)
+    # The site has the largest value of its gateways, but each sums by its own.
+    if 1 < (worker_sum_size := state.workers[lease.upload_worker].info.min_sum_size) < min_sum_size:
+        min_sum_size = worker_sum_size
     if (
         train
         and needs_dithered_update(job.spec.encoding, min_sum_size)

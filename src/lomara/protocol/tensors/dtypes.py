@@ -85,6 +85,14 @@ def is_integer(dtype: str) -> bool:
     return dtype in _INTEGER_DELTA_DTYPES
 
 
+def is_real_float(dtype: str) -> bool:
+    return not is_integer(dtype) and dtype != "C64"
+
+
+def is_narrow_float(dtype: str) -> bool:
+    return is_real_float(dtype) and ITEM_SIZES[dtype] < 4
+
+
 def get_delta_dtype(dtype: str, encoding: Encoding) -> str:
     """Return the dtype in which an update carries the delta of a model tensor."""
     if is_integer(dtype):

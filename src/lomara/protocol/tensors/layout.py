@@ -216,6 +216,12 @@ def view_tensor(buffer: Buffer, entry: TensorEntry) -> Array:
     return flat.reshape(entry.shape)
 
 
+def read_elements(tensor: Array, elements: slice | Array) -> Array:
+    """Return these elements of the flat tensor, without a copy of the others."""
+    values: Array = (tensor.reshape(-1) if tensor.flags.c_contiguous else tensor.flat)[elements]
+    return values
+
+
 def view_components(buffer: Buffer, entry: TensorEntry) -> Array:
     """Return a flat view of the tensor's real components."""
     dtype = get_component_dtype(entry.dtype)

@@ -13,14 +13,15 @@ import numpy as np
 
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.tasks import Encoding
-from lomara.protocol.tensors.digests import compute_digest
+from lomara.protocol.tensors.dither import create_dither
 from lomara.protocol.tensors.dtypes import (
     DTYPES,
-    ITEM_SIZES,
     Array,
     get_delta_dtype,
     get_sum_dtype,
     is_integer,
+    is_narrow_float,
+    is_real_float,
 )
 from lomara.protocol.tensors.layout import (
     LAYOUT_CACHE_SIZE,
@@ -34,6 +35,7 @@ from lomara.protocol.tensors.layout import (
     format_names,
     get_tensor_type,
     parse_layout,
+    read_elements,
     view_tensor,
     view_tensors,
 )
@@ -59,7 +61,7 @@ def get_scale_ranges(model_layout: Layout) -> dict[str, range]:
     ranges = {}
     start = 0
     for name, entry in sorted(model_layout.tensors.items()):
-        if _is_real_float(entry.dtype):
+        if is_real_float(entry.dtype):
             group_count = -(-entry.element_count // QUANTIZATION_GROUP_SIZE)
             ranges[name] = range(start, start + group_count)
             start += group_count
@@ -85,7 +87,7 @@ def get_update_layout(
     }
     if encoding == "native" and is_dithered:
         for name, entry in model_layout.tensors.items():
-            if _is_narrow_float(entry.dtype):
+            if is_narrow_float(entry.dtype):
                 types[name] = TensorType("F32", entry.shape)
     if encoding == "int8":
         for name in (exact_names | bfloat16_names) & get_scale_ranges(model_layout).keys():
@@ -128,7 +130,7 @@ def encode_update(
     The delta of each tensor but the integers and the statistics is divided by work_fraction.
     Without has_exact_statistics, int8 loses the statistics of a tensor's smallest channels.
     With has_slice_scales, int8 sends a tensor with very small slices as bfloat16.
-    With is_dithered, a `native` update has the noise of _create_dither.
+    With is_dithered, a `native` update has the noise of create_dither.
     """
     if encoding == "quantized":
         raise ValueError("encoding 'quantized' needs create_update_quantizer")
@@ -145,10 +147,13 @@ def encode_update(
         model_layout, encoding, frozenset(exact_names), frozenset(bfloat16_names), is_dithered
     )
     output = allocate_file(layout, allocate_update)
+    dither = None
+    if is_dithered and encoding == "native":
+        dither = create_dither(view_tensors(model), trained)
     residual_types = {
         name: TensorType(get_sum_dtype(entry.dtype), (entry.element_count,))
         for name, entry in model_layout.tensors.items()
-        if encoding != "native" and _is_real_float(entry.dtype) and name not in statistic_names
+        if encoding != "native" and is_real_float(entry.dtype) and name not in statistic_names
     }
     next_residual = {}
     if residual_types:
@@ -171,8 +176,9 @@ def encode_update(
             with np.errstate(all="ignore"):
                 divisor = 1.0 if name in statistic_names else work_fraction
                 delta = compute_delta(trained[name], base, entry.dtype, elements, divisor)
-                if is_dithered and encoding == "native" and _is_narrow_float(entry.dtype):
-                    delta += _create_dither(trained[name], entry.dtype, elements, delta) / divisor
+                if dither and name in dither.dtypes:
+                    values = read_elements(trained[name], elements)
+                    delta += dither.create_noise(name, values, delta) / divisor
                 if carried is not None:
                     delta += carried.reshape(-1)[elements]
                 decoded = _encode_block(delta, encoded_tensors[name][elements], scales)
@@ -191,43 +197,12 @@ def find_update_scales(
     """Return those of each rounded tensor that has small slices."""
     found = {}
     for name, entry in parse_layout(model).tensors.items():
-        if _is_real_float(entry.dtype) and name not in statistic_names:
+        if is_real_float(entry.dtype) and name not in statistic_names:
             base = view_tensor(model, entry)
             read_change = partial(compute_delta, trained[name], base, entry.dtype)
-            if scales := find_slice_scales(entry.shape, read_change, partial(_read_elements, base)):
+            if scales := find_slice_scales(entry.shape, read_change, partial(read_elements, base)):
                 found[name] = scales
     return found
-
-
-def _is_real_float(dtype: str) -> bool:
-    return not is_integer(dtype) and dtype != "C64"
-
-
-def _is_narrow_float(dtype: str) -> bool:
-    return _is_real_float(dtype) and ITEM_SIZES[dtype] < 4
-
-
-def _create_dither(trained: Array, dtype: str, elements: slice, delta: Array) -> Array:
-    """Return uniform noise of one spacing of `dtype` for each changed value that `dtype` holds.
-
-    Such a delta is a few spacings, so an exact sum with unequal weights would show each of them.
-    Equal deltas get equal noise, so the mean of repeated sums shows no more than one.
-    """
-    import ml_dtypes  # As in dtypes.py, only for a model that may need it.
-
-    values = _read_elements(trained, elements)
-    limits = ml_dtypes.finfo(DTYPES[dtype])  # type: ignore[no-untyped-call]
-    is_on_grid = values.astype(DTYPES[dtype]) == values
-    magnitudes = np.maximum(np.abs(values.astype(np.float32)), np.float32(limits.smallest_normal))
-    spacings = np.ldexp(np.float32(limits.eps) / 2, np.frexp(magnitudes)[1])
-    generator = np.random.default_rng(int(compute_digest(delta.view(np.uint8).data), 16))
-    noise = spacings * (generator.random(delta.size, np.float32) - np.float32(0.5))
-    return np.where(is_on_grid & (delta != 0), noise, np.float32(0))
-
-
-def _read_elements(tensor: Array, elements: slice | Array) -> Array:
-    values: Array = (tensor.reshape(-1) if tensor.flags.c_contiguous else tensor.flat)[elements]
-    return values
 
 
 def _encode_block(delta: Array, encoded: Array, scales: Array | None) -> Array:
@@ -257,7 +232,7 @@ def check_trained_tensors(model_layout: Layout, trained: Mapping[str, Array]) ->
 
 def _is_compatible(dtype: str, entry: TensorEntry) -> bool:
     """A trainer may compute a real floating-point tensor in another precision."""
-    return dtype == entry.dtype or (_is_real_float(dtype) and _is_real_float(entry.dtype))
+    return dtype == entry.dtype or (is_real_float(dtype) and is_real_float(entry.dtype))
 
 
 def compute_delta(
@@ -268,7 +243,7 @@ def compute_delta(
     `divisor` does not apply to integers.
     """
     work_dtype = DTYPES["I64" if is_integer(dtype) else get_sum_dtype(dtype)]
-    delta: Array = _read_elements(trained, elements).astype(work_dtype)
+    delta: Array = read_elements(trained, elements).astype(work_dtype)
     delta -= base.reshape(-1)[elements].astype(work_dtype, copy=False)
     if divisor != 1 and not is_integer(dtype):
         delta /= divisor
