@@ -72,3 +72,5 @@ Six generated workloads on four cells have the same shares as before.
 
 In the long runs all tasks get less, because suspended leases are revoked: 58 in 1,500 s, 157 before, and none on one cell. A cell of five boxes cannot run every task's part at once, so it suspends.
 The root's parts cannot remove that. The cells would have to rank a job by its lag in the whole cluster.
+
+My first count of the boxes in their backoff could be a NumPy scalar, which no frame can encode, so the cell's leader failed. The slow deterministic tests showed it, and `tests/cells/test_reports.py` now does.

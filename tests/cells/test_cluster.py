@@ -54,6 +54,7 @@ def read_metric(client, name):
 
 def test_leaders_and_sites_are_spread(client):
     wait_until(lambda: len({cell.leader for cell in client.get_status().cells} - {None}) == 2)
+    wait_until(lambda: client.get_status().advice == [])  # A new leader must link to the root.
 
     status = client.get_status()
     assert [(x.site_count, x.online_box_count) for x in status.cells] == [(1, 1), (1, 2)]

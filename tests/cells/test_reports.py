@@ -7,6 +7,7 @@ from support.scripted_cluster import ScriptedCluster, Site
 
 from lomara.core import commands
 from lomara.leadership.cells import reports
+from lomara.protocol.site_api import SiteRules
 from lomara.protocol.tasks import TaskSpec
 
 
@@ -41,7 +42,7 @@ def test_norms_of_jobs_that_are_due_together_take_several_scans(monkeypatch):
     assert scans == ["ab", "cd", "e", ""]
 
 
-def test_report_with_one_failed_box_among_others_can_be_encoded():
+def test_report_omits_a_failed_box_and_can_be_encoded():
     sites = [Site("north", 1, 1, is_failing=True), Site("south", 1, 3)]
     cluster = ScriptedCluster(sites, ["task"], cell_count=2)
     keys = {"train_seconds": 20, "round_seconds": 60, "min_updates": 1}
@@ -56,5 +57,7 @@ def test_report_with_one_failed_box_among_others_can_be_encoded():
         if (job := cell.state.jobs.get("task")) and job.leases:
             report = reports.create_job_report(cell.scheduler, cell.state, job, False)
             usable_counts.add(report.usable_lease_count)
+    cluster.root.apply(commands.SetSiteRules("north", SiteRules(is_paused=True)))
+    cluster.run_until(cluster.timeline.now + 3)  # The failed box no longer offers the task.
 
     assert min(usable_counts) == 3
