@@ -5,7 +5,7 @@ from unittest import mock
 
 import pytest
 
-from lomara.coordinator.api import local_handlers
+from lomara.coordinator.api import local_handlers, pacing
 from lomara.coordinator.api.forwarding import LeaderForwarder
 from lomara.coordinator.cells.client import CellClient
 from lomara.protocol import routes
@@ -84,3 +84,21 @@ async def test_concurrent_callers_share_only_a_survey_that_starts_after_their_ca
 
     assert (await early_calls, await late_calls) == ([1] * 50, [2] * 50)
     assert read_versions == [1, 2]
+
+
+async def test_surplus_reads_are_refused_without_reaching_the_leader(api_cluster, monkeypatch):
+    monkeypatch.setattr(pacing, "MAX_CONCURRENT_READ_COUNT", 3)
+    monkeypatch.setattr(pacing, "MAX_READ_WAIT_SECONDS", 0.01)
+    may_answer = asyncio.Event()
+    intercept_status(monkeypatch, intercept := mock.AsyncMock(side_effect=may_answer.wait))
+    await api_cluster.submit()
+    node = api_cluster.leader
+    calls = [api_cluster.call(routes.GET_STATUS, node=node) for _ in range(10)]
+    replies = asyncio.as_completed(calls)
+
+    assert [(await next(replies)).code for _ in range(7)] == ["overloaded"] * 7
+    assert (await api_cluster.call(routes.PAUSE_TASK, node=node, task="xray")).status == 200
+    assert (await api_cluster.call(routes.LIST_SITES, node=node)).code == "overloaded"
+    may_answer.set()
+    assert [(await reply).status for reply in replies] == [200] * 3
+    assert intercept.call_count == 3

@@ -39,7 +39,7 @@ from lomara.coordinator.api.idempotency import (
     is_request_audited,
     list_refusal_commands,
 )
-from lomara.coordinator.api.pacing import LoopPacer, create_flow
+from lomara.coordinator.api.pacing import LoopPacer, ReadLimiter, create_flow
 from lomara.coordinator.cells.client import CellClient
 from lomara.coordinator.cells.gathering import (
     CELL_QUERY_NAMES,
@@ -47,7 +47,7 @@ from lomara.coordinator.cells.gathering import (
     CellWaiter,
     select_cells,
 )
-from lomara.coordinator.replication.admission import Priority
+from lomara.coordinator.replication.admission import Flow, Priority
 from lomara.coordinator.replication.driver import Driver
 from lomara.core.commands import RecordAudit
 from lomara.core.state import AuditEntry
@@ -106,6 +106,7 @@ class LeaderForwarder:
         )
         self._cell_waiter = CellWaiter(driver)
         self.pacer = LoopPacer(driver)
+        self.read_limiter = ReadLimiter()
         self.archiver = VersionArchiver(driver, node)
         self._queries = {query.__name__: query for query in queries}
         self._actions = {action.__name__: action for action in actions}
@@ -158,7 +159,7 @@ class LeaderForwarder:
         timeout_seconds = self._node.timing.forwarding_timeout_seconds
         stale_error: LomaraError | None = None
         try:
-            async with asyncio.timeout(timeout_seconds):
+            async with asyncio.timeout(timeout_seconds), self._limit_reads(envelope):
                 is_action = envelope.operation in self._actions
                 if arrival_time and is_action and envelope.start_time is None:
                     start_time = await self.convert_arrival_time(arrival_time)
@@ -180,6 +181,16 @@ class LeaderForwarder:
         if query_name := FINAL_QUERY_NAMES.get(envelope.operation):
             await self._query_cells(envelope, query_name)
         return response
+
+    def _get_flow(self, envelope: Envelope) -> Flow:
+        is_command = envelope.operation in self._actions or envelope.operation in _COMMAND_QUERIES
+        return create_flow(Priority.COMMANDS if is_command else Priority.READS, envelope.identity)
+
+    def _limit_reads(self, envelope: Envelope) -> contextlib.AbstractAsyncContextManager[None]:
+        """A read without an identity is the coordinator's own, and may be part of an action."""
+        if envelope.identity and (flow := self._get_flow(envelope)).priority is Priority.READS:
+            return self.read_limiter.admit_read(flow)
+        return contextlib.nullcontext()
 
     def list_active_cells(self) -> list[int]:
         """Return the other cells, without those that this replica knows to have had no site."""
@@ -271,9 +282,7 @@ class LeaderForwarder:
         term = self._driver.get_term()
         if envelope.operation == _READ_CLOCK_OPERATION:
             return msgspec.json.encode(LeaderClock(term.get_cluster_time(), term.start_time))
-        is_action = envelope.operation in self._actions
-        is_command = is_action or envelope.operation in _COMMAND_QUERIES
-        flow = create_flow(Priority.COMMANDS if is_command else Priority.READS, envelope.identity)
+        is_action, flow = envelope.operation in self._actions, self._get_flow(envelope)
         while True:
             await self._driver.get_term().wait_for_capacity(flow, len(envelope.body) * is_action)
             try:

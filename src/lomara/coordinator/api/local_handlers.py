@@ -68,6 +68,8 @@ MIN_SAMPLE_INTERVAL_SECONDS = 0.5
 GATEWAY_SITE_POLL_SECONDS = 1.0
 DOWNLOAD_CONFIRMATION_SECONDS = 8.0  # For which a download in progress waits for a leader.
 
+CELL_STATUS_ATTEMPT_COUNT = 2  # The first can end just before the election of a leader.
+
 SAMPLE_INTERVAL_SECONDS = 10.0  # Cluster seconds.
 
 Answer = TypeVar("Answer")
@@ -233,7 +235,7 @@ class LocalHandlers:
 
     async def list_sites(self, request: web.Request, identity: Identity | None) -> api.SiteList:
         assert identity is not None
-        await self._confirm_access(identity)
+        await self._confirm_read(identity)
         sites = list_sites(self._driver.controller.state, await self._summarize_cells(identity))
         return api.SiteList([site for site in sites if can_access_site(identity, site.name)])
 
@@ -261,7 +263,7 @@ class LocalHandlers:
     ) -> api.ShareHistory:
         assert identity is not None
         query = decode_query(request, api.ShareHistoryQuery)
-        await self._confirm_access(identity)
+        await self._confirm_read(identity)
         tasks = list_accessible_tasks(self._driver.controller.state, identity)
         builder = DeferringBuilder()
         history = self._shares.get_history(tasks, query.point_count, builder)
@@ -355,17 +357,22 @@ class LocalHandlers:
 
     async def _read_cell_statuses(self) -> dict[int, bytes]:
         """Omit a cell without a leader. Raise `overloaded` if a leader is only slow."""
-        answers = await self._post_to_live_cells(cluster_operations.get_status)
-        silent_cells = [x for x in self._forwarder.cells.list_cells() if x not in answers]
-        all_probes = await asyncio.gather(*map(self._collect_probes, silent_cells))
-        for cell, probes in zip(silent_cells, all_probes, strict=True):
-            if self._driver.leader and any(probe.role == "leader" for probe in probes.values()):
-                raise LomaraError(
-                    "overloaded",
-                    f"the leader of cell {cell} sent no status within "
-                    f"{STATUS_TIMEOUT_SECONDS:g} s; retry later",
-                )
-        return answers
+        for _ in range(CELL_STATUS_ATTEMPT_COUNT):
+            answers = await self._post_to_live_cells(cluster_operations.get_status)
+            silent_cells = [x for x in self._forwarder.cells.list_cells() if x not in answers]
+            all_probes = await asyncio.gather(*map(self._collect_probes, silent_cells))
+            slow_cells = [
+                cell
+                for cell, probes in zip(silent_cells, all_probes, strict=True)
+                if any(probe.role == "leader" for probe in probes.values())
+            ]
+            if not slow_cells or self._driver.leader is None:
+                return answers
+        raise LomaraError(
+            "overloaded",
+            f"the leader of cell {slow_cells[0]} sent no status within "
+            f"{STATUS_TIMEOUT_SECONDS:g} s; retry later",
+        )
 
     async def _find_node_list(self) -> ClusterConfig | None:
         try:
@@ -389,6 +396,11 @@ class LocalHandlers:
     async def _confirm_access(self, identity: Identity | None) -> None:
         operation = cluster_operations.confirm_access.__name__
         await self._forwarder.call_leader(Envelope(operation, identity))
+
+    async def _confirm_read(self, identity: Identity) -> None:
+        """The confirmation has a command's priority, but counts among the caller's reads."""
+        async with self._forwarder.read_limiter.admit_read(create_flow(Priority.READS, identity)):
+            await self._confirm_access(identity)
 
     async def _summarize_cluster(self, identity: Identity | None) -> api.ClusterStatus:
         """Use the local replica only without a quorum. A slow read fails as any other does."""

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import time
-from collections.abc import Iterable
+from collections.abc import AsyncIterator, Iterable
 from weakref import WeakValueDictionary
 
 from lomara.coordinator.replication.admission import (
@@ -16,6 +16,9 @@ from lomara.coordinator.replication.driver import Driver
 from lomara.security.identity import Identity
 
 STEP_SECONDS = 0.01  # Real seconds.
+# Of one flow on one coordinator. Each needs a connection to the leader, and the leader's time even
+# if it is refused there.
+MAX_CONCURRENT_READ_COUNT = 32
 _SHARED_ROLES = ("member", "site_admin", "box", "gateway")  # Their scope is a tenant or a site.
 
 
@@ -25,6 +28,31 @@ def create_flow(priority: Priority, identity: Identity | None) -> Flow:
         return Flow(priority, "callers without an identity")
     owner = identity.scope if identity.role in _SHARED_ROLES else identity.name
     return Flow(priority, f"{identity.role} {owner!r}")
+
+
+@contextlib.asynccontextmanager
+async def _admit_read(lock: asyncio.Lock | asyncio.Semaphore, flow: Flow) -> AsyncIterator[None]:
+    """Hold `lock`, or raise `overloaded` after MAX_READ_WAIT_SECONDS."""
+    try:
+        async with asyncio.timeout(MAX_READ_WAIT_SECONDS):
+            await lock.acquire()
+    except TimeoutError:
+        raise create_read_timeout_error(flow) from None
+    try:
+        yield
+    finally:
+        lock.release()
+
+
+class ReadLimiter:
+    """Keeps a flow's surplus reads at the coordinator that received them."""
+
+    def __init__(self) -> None:
+        self._semaphores: WeakValueDictionary[Flow, asyncio.Semaphore] = WeakValueDictionary()
+
+    def admit_read(self, flow: Flow) -> contextlib.AbstractAsyncContextManager[None]:
+        semaphore = self._semaphores.setdefault(flow, asyncio.Semaphore(MAX_CONCURRENT_READ_COUNT))
+        return _admit_read(semaphore, flow)
 
 
 class LoopPacer:
@@ -50,17 +78,10 @@ class LoopPacer:
         # A step of 0 seconds has one item, so a read without items never waits.
         if self._run_step(iterator, 0.0 if lock.locked() else STEP_SECONDS):
             return
-        try:
-            async with asyncio.timeout(MAX_READ_WAIT_SECONDS):
-                await lock.acquire()
-        except TimeoutError:
-            raise create_read_timeout_error(flow) from None
-        try:
+        async with _admit_read(lock, flow):
             await self.wait_for_turn(flow)
             while not self._run_step(iterator, STEP_SECONDS):
                 await self.wait_for_turn(flow)
-        finally:
-            lock.release()
 
     async def wait_for_turn(self, flow: Flow, *, is_started: bool = True) -> None:
         """On the leader, this is as Term.wait_for_capacity."""
