@@ -33,8 +33,16 @@ class BlobIndex:
         self.digests: defaultdict[str, dict[str, str]] = defaultdict(dict)  # By node, then blob ID.
         # By node: a set that the leader registers, to receive the IDs of the node's new copies.
         self.new_copy_ids: dict[str, set[str]] = {}
+        batches = defaultdict(list)  # This is faster than add_blob for each.
         for blob in blobs:
-            self.add_blob(blob)
+            batches[(*blob.copies, blob.former_holders)].append(blob)
+        for batch in batches.values():
+            group = self._groups.setdefault(_get_group_key(batch[0]), CopyGroup(batch[0]))
+            group.blobs.update({blob.id: blob for blob in batch})
+            group.byte_count += sum([blob.size for blob in batch])
+            digests = {blob.id: blob.digest for blob in batch}
+            for node in group.nodes:
+                self.digests[node].update(digests)
 
     def list_groups(self) -> list[CopyGroup]:
         """Their number depends on the number of nodes, and none is empty."""
