@@ -47,6 +47,10 @@ def run_task(losses, offset, offline_numbers, change_number=None, **keys):
         pytest.param([5, 4, 3, 2, 1, 2], 30, {2, 3, 4, 5}, 4, [2], id="hard-box-is-gone"),
         pytest.param([5, 4, 90, 80, 70], 30, {2, 3, 4}, 1, [2, 3, 4], id="diverges-at-the-change"),
         pytest.param([9, 8, 7, 6, 1], -12, {2, 3, 4}, 4, [2, 3], id="easy-box-is-gone"),
+        pytest.param([9, 8, 7, 6, 5, 4, 3], 30, {2, 3, 4}, 6, [2], id="improves-throughout"),
+        pytest.param([9, 8, 8, 6, 5, 7, 6], 30, {2, 3, 4}, 4, [2, 5, 6], id="best-in-the-outage"),
+        pytest.param([9, 8, 7, 6, 90, 80], 30, {2, 3}, 3, [2, 4, 5], id="diverges-at-its-return"),
+        pytest.param([9, 8, 7, 6, 5, 4, 3, 2], 30, {1, 2, 4, 5}, 7, [1, 4], id="two-outages"),
     ],
 )
 def test_means_of_different_boxes_are_not_compared(

@@ -547,10 +547,18 @@ class PoolChain(Record):
     min_number: int
 
 
+class PoolReference(Record):
+    """An earlier best version, whose mean had other boxes or settings than the present one's."""
+
+    results: dict[str, BoxResult]
+    gap: float  # How much worse its mean is, by the low estimate of each change since.
+
+
 class Standing(Record):
     ranking: Ranking
     best_number: int | None  # Of the decided versions.
     chain: PoolChain | None = None
+    references: tuple[PoolReference, ...] = ()  # The oldest first.
 
 
 class EvaluationRecord(Struct):

@@ -15,7 +15,7 @@ from lomara.core.evaluations.comparison import (
     has_only_means,
     list_paired_names,
 )
-from lomara.core.evaluations.pool_chain import extend_chain, has_lost, has_pool
+from lomara.core.evaluations.pool_chain import extend_chain, has_lost, has_pool, rebase_references
 from lomara.core.state import Ranking, Standing, Task, Version
 from lomara.protocol.tasks import TaskSpec
 
@@ -89,12 +89,12 @@ def update_standing(task: Task, standing: Standing, version: Version) -> bool:
     best = None if number is None else task.find_version(number)
     # No box evaluates the best version of another ranking again.
     is_present = ranking == task.evaluation_record.ranking
-    is_winner, is_known = True, True
+    is_winner, is_known, chain = True, True, None
     if best is not None:
         is_winner = is_present or _are_comparable(version, best, ranking)
         is_winner = is_winner and is_better(task, version, best, ranking)
     if best and is_present and ranking.uses_evaluation and has_pool(version) and has_pool(best):
-        chain = standing.chain = extend_chain(standing.chain, version, best, ranking)
+        chain = standing.chain = extend_chain(standing, version, best)
         if not (
             count_pairs(version, best, ranking)
             or compare_evaluations(version, best, ranking).non_finite_count
@@ -102,6 +102,7 @@ def update_standing(task: Task, standing: Standing, version: Version) -> bool:
             is_winner, plateau_count = chain.high_gap < 0, task.spec.early_stopping_versions or 1
             is_known = is_winner or has_lost(chain, version.number, plateau_count)
     if is_winner:
+        standing.references = rebase_references(standing, chain, best) if chain and best else ()
         standing.best_number, standing.chain = version.number, None
     return is_known
 
