@@ -1,5 +1,6 @@
 """What the SDK reads from its caller, and what it writes for one."""
 
+import errno
 from types import SimpleNamespace
 from unittest import mock
 
@@ -11,6 +12,7 @@ from lomara.client import Client, TaskSpec
 from lomara.client.mlflow import _list_parameters
 from lomara.client.models import Model, encode_model
 from lomara.protocol.api import VersionInfo
+from lomara.protocol.errors import LomaraError
 from lomara.protocol.tensors import compute_digest, view_tensors
 from lomara.testing.api_cluster import create_spec
 
@@ -143,3 +145,19 @@ def test_mlflow_parameters_keep_config_keys_that_differ_only_in_refused_characte
         "config.a_x2f_b": "4",
         "config.c_d": "5",
     }
+
+
+def test_export_to_a_full_disk_fails_and_keeps_the_earlier_one(tmp_path, monkeypatch):
+    def fail_write(self, data):
+        if b"training/loss" in data:
+            raise OSError(errno.ENOSPC, "No space left on device")
+
+    create_client_with_versions([0, 1]).export_tensorboard("study", tmp_path)
+    (path,) = (tmp_path / "study").iterdir()
+    content = path.read_bytes()
+    monkeypatch.setattr("tensorboardX.record_writer.RecordWriter.write", fail_write)
+
+    with pytest.raises(LomaraError, match="No space left"):
+        create_client_with_versions([1, 2]).export_tensorboard("study", tmp_path)
+
+    assert {x: x.read_bytes() for x in path.parent.iterdir()} == {path: content}

@@ -4,6 +4,7 @@ import math
 import struct
 import tempfile
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import closing
 from itertools import chain
 from operator import attrgetter
 from pathlib import Path
@@ -47,7 +48,8 @@ def write_events(
 ) -> None:
     """Replace the task's earlier export in `directory`. Each version is one step."""
     try:
-        from tensorboardX import SummaryWriter  # type: ignore[import-untyped]
+        from tensorboardX import event_file_writer, summary  # type: ignore[import-untyped]
+        from tensorboardX.proto.event_pb2 import Event  # type: ignore[import-untyped]
     except ImportError as error:
         message = "the export needs tensorboardX: install the extra `lomara[tensorboard]`"
         raise LomaraError("invalid", message) from error
@@ -62,9 +64,12 @@ def write_events(
         directory.mkdir(parents=True, exist_ok=True)
         # The earlier file stays until the new one is whole.
         with tempfile.TemporaryDirectory(prefix=".", dir=directory) as temporary_directory:
-            with SummaryWriter(temporary_directory, filename_suffix=suffix) as writer:
-                for point in points:
-                    writer.add_scalar(point.tag, point.value, point.step, point.wall_time)
+            # A SummaryWriter writes on a thread, whose failure loses points or blocks the caller.
+            writer = event_file_writer.EventsWriter(f"{temporary_directory}/events", suffix)
+            with closing(writer):
+                for step, tag, value, wall_time in points:
+                    scalar = summary.scalar(tag, value)
+                    writer.write_event(Event(summary=scalar, step=step, wall_time=wall_time))
             (written_path,) = Path(temporary_directory).iterdir()
             new_path = written_path.replace(directory / written_path.name)
         for path in set(own_paths) - {new_path}:
@@ -76,7 +81,7 @@ def write_events(
 def _read_points(path: Path) -> Iterator[Point]:
     """An interrupted export of an earlier release can end within a record."""
     from google.protobuf.message import DecodeError  # type: ignore[import-untyped]
-    from tensorboardX.proto.event_pb2 import Event  # type: ignore[import-untyped]
+    from tensorboardX.proto.event_pb2 import Event
 
     content, offset = path.read_bytes(), 0
     while (start := offset + _RECORD_HEADER.size) <= len(content):
