@@ -69,6 +69,27 @@ async def test_rejected_update_does_not_consume_the_inherited_residual(worker, t
         assert await train_version(worker, "a", 2) == 1
 
 
+@pytest.mark.parametrize(
+    ("answer", "discard_residual", "expected_level"),
+    [
+        (Receipt("box:1"), False, 1),
+        (Receipt("box:1"), True, 0),
+        (Rejection("box:1", "invalid", ""), False, 0),
+    ],
+)
+async def test_rounding_error_of_an_invalid_update_enters_no_later_one(
+    worker, tmp_path, answer, discard_residual, expected_level
+):
+    """2.9. The residual of an acknowledged update can itself make the next one invalid."""
+    async with run_site(worker, write_policy(tmp_path)):
+        await run_lease(worker, "box:1", **prepare_grant(worker, "a", 0))
+        await worker.send_message(answer)
+
+        level = await train_version(worker, "a", 1, discard_residual=discard_residual)
+
+    assert level == expected_level
+
+
 @pytest.mark.parametrize("suffix", ["", ".json"])
 async def test_damaged_file_does_not_fail_the_lease(worker, tmp_path, suffix):
     async with run_site(worker, write_policy(tmp_path)):

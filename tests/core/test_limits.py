@@ -4,7 +4,9 @@ import random
 
 import pytest
 from msgspec.structs import replace
+from support.grants import create_box_grant
 from support.limits import INITIAL_LIMIT, SAMPLE_COUNT, LimitScenario
+from support.min_boxes import declare_min_boxes
 
 from lomara.core import commands
 from lomara.core.jobs.composition import split_job
@@ -173,6 +175,33 @@ def test_boxes_that_left_count_until_their_updates_would_be_stale(round_count, e
     assert scenario.upload_round([1e6, 1e6]) == expected
 
 
+@pytest.mark.parametrize("round_count", [1, 19])
+def test_rejected_norm_of_a_box_that_left_admits_no_later_one(round_count):
+    """2.11."""
+    scenario = LimitScenario(3, max_staleness=0)
+    assert scenario.run_round([0.08, 0.08, 8e8]) == [2]
+    scenario.disconnect_box(2)
+    for _ in range(round_count):
+        assert scenario.run_round([0.08, 0.08]) == []
+
+    assert scenario.run_round([0.08, 8e8]) == [1]
+
+
+@pytest.mark.parametrize("min_boxes", [1, 2])
+def test_rejected_update_does_not_count_toward_the_minimum(min_boxes):
+    """2.30."""
+    scenario = LimitScenario(3, min_updates=2)
+    for box in range(3):
+        declare_min_boxes(scenario, f"box{box}", min_boxes)
+    assert scenario.upload_round([1, 1e9]) == [1]
+
+    scenario.apply(commands.AdvanceTime(scenario.state.time + 120))
+
+    assert scenario.job.sealed_round is None
+    assert scenario.upload_update(2, 1)
+    assert [entry.lease for entry in scenario.publish_round()] == ["box0:1", "box2:1"]
+
+
 def test_limit_follows_a_large_fleet_that_shrinks_to_three_boxes():
     scenario = LimitScenario(1500)
     scenario.run_round([1] * 1500)
@@ -234,7 +263,7 @@ def test_grants_discard_the_residual_from_a_rejection_until_the_next_receipt():
         orders = [scenario.grant_lease(box) for box in range(3)]
         for box in range(3):
             scenario.fail_lease(box)
-        return [order.leases[0].discard_residual for order in orders]
+        return [create_box_grant(order).discard_residual for order in orders]
 
     scenario.run_round([1, 1, 1e9])
     assert list_discards() == list_discards() == [False, False, True]

@@ -72,6 +72,36 @@ async def test_rejected_norm_leaves_the_site_only_without_min_sum_size(
 
 
 @pytest.mark.parametrize("min_sum_size", [1, 3])
+@pytest.mark.parametrize(
+    ("correct_step", "sample_count", "faulty_step"),
+    [(2000, 10_000, 500), (350, 10, 10_000)],
+    ids=["larger-norm-is-correct", "larger-norm-is-faulty"],
+)
+async def test_each_update_at_a_gateway_gets_its_own_verdict(
+    client, start_gateway, create_box, correct_step, sample_count, faulty_step, min_sum_size
+):
+    """2.10. After version 1, the limit is 400 for 10 samples, and more for more samples."""
+    name = f"verdicts-{correct_step}-{min_sum_size}"
+    start_gateway(name, min_sum_size=min_sum_size, hold_seconds=0)
+    boxes = faulty, correct, other = await connect_boxes(create_box, name, 3)
+    submit_task(client, name, MODEL, min_updates=3, target_updates=3, max_versions=2)
+    await asyncio.gather(*(train_until_acknowledged(box, 1) for box in boxes))
+    for box in boxes:
+        await box.start_lease()
+
+    uploads = [await correct.upload(correct_step, sample_count), await other.upload(1)]
+    rejection = await (await faulty.upload(faulty_step)).wait_for_answer()
+    assert f"norm {faulty_step} exceeds" in rejection.message
+    await train_until_acknowledged(faulty, 1)
+
+    for upload in uploads:
+        assert isinstance(await upload.wait_for_answer(), Receipt)
+    await asyncio.to_thread(wait_until, lambda: client.get_version(name).number == 2)
+    expected_step = np.average([correct_step, 1, 1], weights=[sample_count, 10, 10])
+    assert client.pull_model(name).to_numpy()["weight"] == pytest.approx(1 + expected_step)
+
+
+@pytest.mark.parametrize("min_sum_size", [1, 3])
 async def test_gross_change_of_an_integer_table_is_rejected(
     client, start_gateway, create_box, min_sum_size
 ):

@@ -86,6 +86,22 @@ def test_restarted_node_counts_only_after_its_inventory(leader):
     assert leader.count_under_replicated() == 0
 
 
+def test_node_that_returns_with_an_empty_disk_counts_only_after_its_repair(leader):
+    """1.8."""
+    leader.controller.disconnect(leader.controller.state.workers["a/0"].info)
+    leader.files["a"] = []
+    leader.connect("a")
+
+    targets = []
+    for _ in range(20):
+        assert leader.count_under_replicated() == 1
+        targets += leader.collect_copy_targets(0.25)
+
+    (target,) = targets
+    leader.report(target, link.CopyStored(MODEL_ID))
+    assert leader.count_under_replicated() == 0
+
+
 def test_silent_node_stops_counting_before_its_session_ends(leader):
     del leader.sessions["a"]
 
@@ -136,6 +152,26 @@ def test_listed_file_counts_again_only_after_its_node_has_checked_it(leader, has
     for node in "ab":
         leader.report(node, link.CopyStored(MODEL_ID))
     assert leader.count_under_replicated() == 0
+
+
+@pytest.mark.parametrize("files", [[MODEL_ID], []], ids=["both", "last-copy"])
+def test_files_whose_reads_fail_are_not_deleted(leader, files):
+    """1.18. `files` are those of the other holder."""
+    leader.files["b"] = files
+    for node in "ab":
+        leader.report(node, link.CopyLost(MODEL_ID))
+
+    listing_count = 0
+    for _ in range(round(4 * (2 * INVENTORY_INTERVAL_SECONDS + DISK_FAILURE_SECONDS))):
+        for node, order in leader.collect_deliveries(link.ListBlobs | link.DeleteBlobs, 0.25):
+            if isinstance(order, link.DeleteBlobs):
+                assert MODEL_ID not in order.blob_ids
+            else:
+                leader.report(node, link.Inventory(order.requested_time, leader.files[node]))
+                listing_count += node == "a"
+
+    assert listing_count >= 2
+    assert leader.controller.measure_redundancy().last_copy_counts["a"] == 1
 
 
 def test_blob_without_any_file_is_no_nodes_last_copy(leader):
