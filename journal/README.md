@@ -142,6 +142,7 @@ A file describes the commit that it names, and [the docs](../docs/architecture.m
 - [Comparing many tasks](comparisons.md)
 - [Two tiers of tests](test-tiers.md)
 - [Tests that failed now and then](intermittent-tests.md)
+- [Tests for reproduction scripts that cannot decide](replaced-scripts.md)
 - [A capacity violation of zero duration](zero-duration-capacity.md)
 - [The speed of `lomara simulate`](simulator-speed.md)
 - [The baseline](baseline.md)

@@ -18,3 +18,4 @@
   a gateway, another box's norm of 400 is accepted beside the first pair and is an outlier beside the second. A verdict that was right at
   every norm would reveal the largest norm of the sum. `test_limit_does_not_depend_on_the_pooling_of_another_site` is a strict xfail.
   In 480 seeded runs of a gradually diverging box on the state machine, 27 differed from the run without gateways, each in one version and each with several such sites.
+- **Since the rule was replaced**, [other tests](../replaced-scripts.md) cover this case.

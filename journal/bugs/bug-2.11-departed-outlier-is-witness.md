@@ -9,3 +9,4 @@
   leases, whose tickets have no bound. Now only an update within the bound is exempt.
 - **Tests.** `test_history_does_not_admit_a_box_that_becomes_faulty`, `test_lease_from_before_the_fixed_bounds_is_still_compared`.
 - **Cost.** One flag in each of a job's 16 records.
+- **Since the rule was replaced**, [other tests](../replaced-scripts.md) cover this case.

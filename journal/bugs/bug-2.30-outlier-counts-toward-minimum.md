@@ -12,3 +12,4 @@
   changed. The status names the box and the remedies. Three tests and three scripts relied on such rounds.
 - **Rejected on paper.** Leasing the same version to the box again would break the promise of one acknowledged update
   for each box and base version, and a box that always diverges would fill the disks.
+- **Since the rule was replaced**, [other tests](../replaced-scripts.md) cover this case.

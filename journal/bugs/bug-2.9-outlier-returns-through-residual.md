@@ -10,3 +10,4 @@
 - **Cost.** One field in a grant. Released agents and gateways ignore it.
 - **Rejected on paper.** Dropping a residual that is large against the next delta also drops a correct one after a fall in the
   learning rate. Changing the grant's `members` would reach released agents, but leave a residual file behind for each outlier.
+- **Since the rule was replaced**, [other tests](../replaced-scripts.md) cover this case.
