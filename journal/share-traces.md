@@ -15,6 +15,31 @@ Seeds 20000 to 20099, with and without suspension, supplied the misses.
 
 `scheduling/` grew by 75 lines.
 
+## Results
+
+No tuning used these workloads, though the misdeclared and extreme ones share their seeds' numbers with those that were traced. Each cell has the figure before and after.
+
+| Workloads | Number | Pass | Mean `worst_share` | Median `worst_useful_share` | `updates_per_hour` |
+| --- | --- | --- | --- | --- | --- |
+| Generated, from seed 21000 | 96 | 94, 96 | 0.941, 0.944 | 0.833, 0.836 | 1000, 1000 |
+| Without suspension, from 21000 | 50 | 47, 49 | 0.927, 0.937 | 0.809, 0.814 | 963, 965 |
+| Beside a tenant that trains 4 times as long, from 20000 | 36 | 35, 36 | 0.947, 0.948 | 0.879, 0.899 | 612, 618 |
+| `all-synchronous`, from 200 | 11 | 0, 0 | 0.835, 0.835 | 0.791, 0.791 | 1906, 1906 |
+| Extreme, from 20000 | 50 | 22, 21 | 0.847, 0.852 | 0.738, 0.720 | 384, 385 |
+| A 200 MB task on slow, throttled links | 30 | 20, 20 | 0.863, 0.864 | 0.794, 0.794 | 837, 839 |
+
+Extreme seed 20015 fell from 0.943 to 0.852: a lease stayed suspended into its grace period, and expired on a throttled link. Seed 20046 fell from 0.900 to 0.887.
+Counting the grace periods only for jobs at `max_leases` restored both, but left generated seed 20059 at 0.895. `consortium` now gives 49,187 updates an hour, and 104,039 with `quantized`.
+
+| On real processes, one run each | Before | After |
+| --- | --- | --- |
+| Two tasks on scarce boxes, beside one that cannot publish | 0.787 | 0.934 |
+| One task that is owed all of those boxes all the time, where the simulator gives 0.92 | 0.726 | 0.848, and 0.855 at a lower speed |
+| Beside a task whose leases never finish | 0.886 | 0.917 |
+| A task at `max_leases` beside synchronous ones | Not run | 0.925 |
+| Beside a task that is changed every 30 s | Not run | 0.925 |
+| `large-task-on-slow-links` | 0.878 | 0.883 |
+
 ## What failed
 
 | Design | Result |
