@@ -176,3 +176,29 @@ def test_changed_tensor_with_narrow_deltas_is_undithered(value, expected):
 
     assert find_undithered_dtype(base, encode_deltas(base, trained, False)) == expected
     assert find_undithered_dtype(base, encode_deltas(base, trained)) is None
+
+
+@pytest.mark.parametrize(
+    ("dtype", "initial_value", "low", "high"),
+    [
+        (np.float32, 1, 2e-5, 1e-4),  # The running variance of small inputs.
+        (BF16, 1, 2e-5, 1e-4),
+        (np.float32, 1e6, 1, 90),  # A running minimum.
+    ],
+)
+def test_dithered_update_whose_values_shrink_is_accepted(dtype, initial_value, low, high):
+    """The rounding of such a delta leaves base + delta only a few significant bits."""
+    generator = np.random.default_rng(0)
+    base = {"w": (initial_value * generator.uniform(0.6, 1, SIZE)).astype(dtype)}
+    trained = {"w": generator.uniform(low, high, SIZE).astype(dtype)}
+
+    assert find_undithered_dtype(base, encode_deltas(base, trained)) is None
+
+
+@pytest.mark.parametrize("step", [1e-3, 0.1])
+def test_undithered_update_is_recognized_although_some_values_shrink(step):
+    generator = np.random.default_rng(0)
+    base = {"w": generator.normal(0, 0.1, SIZE).astype(np.float32)}
+    trained = {"w": (base["w"] + generator.normal(0, step, SIZE)).astype(BF16)}
+
+    assert find_undithered_dtype(base, encode_deltas(base, trained, False)) == "BF16"

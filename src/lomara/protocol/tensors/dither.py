@@ -43,6 +43,9 @@ _MIN_HELD_FRACTION = 0.9  # Of a sample. A dtype holds at most half of the next 
 # Exact constants, such as 0.5, fit every dtype. Values count as rounded to one only if the distinct
 # ones that use its last bit have this many significant bits together.
 _MIN_EVIDENCE_BITS = 32
+# A delta that is larger than its result by more than this factor has rounded away the result's last
+# bits, and with them the noise.
+_MAX_CANCELLATION_FACTOR = 64
 
 
 class Dither(NamedTuple):
@@ -99,7 +102,10 @@ def find_undithered_dtype(
 
 
 def _sample_values(base: Array, tensor: Array, is_delta: bool) -> Array:
-    """Return changed values of the first block that has any. Integer tensors have none."""
+    """Return changed values of the first block that has any. Integer tensors have none.
+
+    With is_delta, a value whose last bits are unknown is NaN, which is on no grid.
+    """
     dtype = DTYPE_NAMES[base.dtype.name]
     work_dtype = DTYPES[get_sum_dtype(dtype)]
     for start in range(0, 0 if is_integer(dtype) else base.size, BLOCK_SIZE):
@@ -116,6 +122,9 @@ def _sample_values(base: Array, tensor: Array, is_delta: bool) -> Array:
                 # An odd stride reaches every column of a tensor whose width is a power of 2.
                 indices = indices[:: indices.size // _SAMPLE_SIZE | 1]
                 sample: Array = values[indices] + (initial[indices] if is_delta else 0)
+                if is_delta:
+                    min_magnitudes = np.abs(values[indices]) / _MAX_CANCELLATION_FACTOR
+                    sample[(sample != 0) & (np.abs(sample) < min_magnitudes)] = np.nan
                 return sample
     return np.zeros(0, np.float32)
 
