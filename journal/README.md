@@ -31,6 +31,7 @@ A file describes the commit that it names, and [the docs](../docs/architecture.m
 - [The root's cost for each update and each change](root-cost.md)
 - [Credits](credits.md)
 - [Admission, and a slow leader](admission.md)
+- [Reads that grow with the state](bounded-reads.md)
 - [Headroom on separate machines](headroom.md)
 - [Scale](scale.md)
 - [Figures from before compression and cells](figures-9d0441e.md)
