@@ -9,6 +9,7 @@ The testers, all models, had no time for these. None was repeated with a control
 
 ## Seen once
 
+- At each `cell move` of its site, a gateway logs its worker's exit with status 0 as an error.
 - A vanished leader stopped grants for 2.0, 2.1 and 3.3 s in one run on two overloaded cores, probably because reads of etcd stayed slow. Ten later ones took at most 1.82 s.
 - Workers logged uvloop's "Fatal error on SSL protocol" three times during partitions, without another effect.
 - With 300,000 boxes, pausing 200 tasks at once delayed their versions by 48 s, and the quorum was [lost twice without a fault](full-size.md#the-second-attempt).
@@ -33,6 +34,8 @@ The testers, all models, had no time for these. None was repeated with a control
 
 ## From reading
 
+- If a large `min_sum_size` panel has other boxes for nearly every version, no step is measured, so `best` may stay at its first version and the task may not stop early.
+- An installed trainer's output is now written on the agent's event loop, so a stalled state disk could stop its heartbeats.
 - The fallback limit admits 100 boxes and 10 a second for each worker. If all gateways of 12,000 boxes fail, three workers need 390 s to admit them.
 - An action that a leader applied just before it lost its quorum commits up to 10 s later. The CLI gives up after 8 s with `no_quorum`, and only `docs/api.md` says that the action may still take effect.
 - Under another program's lasting queue, the link budget's least rate decays with the peak throughput, in a model to 20 kB/s. [Real runs](narrow-links.md#independent-tests) did not get there.

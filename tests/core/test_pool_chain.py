@@ -78,3 +78,10 @@ def test_task_stops_early_on_a_plateau_that_cannot_be_compared():
     task = run_task([2, 1, 9, 8, 7, 7.5, 7.5], 0, set(), change_number=2, early_stopping_versions=2)
 
     assert (find_best_version(task).number, task.stop_version) == (1, 6)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="16.78")
+def test_best_version_is_found_while_an_easy_box_is_away():
+    task = run_task([9, 8, 7, 6, 5, 7], -30, {2, 3, 4})
+
+    assert find_best_version(task).number == 4
