@@ -312,6 +312,7 @@ class SchedulingObserver(StateObserver):
         state.search_count = -1
         if job.sealed_round is None:
             state.waiting_boxes.clear()
+            self.successors.add_limited_leases(state, self.fleet)
         if state.index >= 0:
             update_lag(state, 0.0, now)
             update_limits(state, now)

@@ -12,7 +12,7 @@ from lomara.core.state import ClusterState, Lease
 from lomara.protocol.box import QUEUED_GRANTS_FEATURE
 from lomara.scheduling import policy
 from lomara.scheduling.dispatch import Dispatcher
-from lomara.scheduling.fleet import BoxState, HeldLease
+from lomara.scheduling.fleet import BoxState, Fleet, HeldLease
 from lomara.scheduling.jobs import JobState
 
 # A job, and the leases and the slots that it gains when a queued lease starts.
@@ -42,6 +42,13 @@ class SuccessorPlanner:
         if QUEUED_GRANTS_FEATURE in box.capacity.features:
             time = held.lease.start_time + seconds - policy.EARLY_QUEUING_SECONDS
             heapq.heappush(self._heap, (time, next(self._counter), box, held))
+
+    def add_limited_leases(self, job: JobState, fleet: Fleet) -> None:
+        """Decide again after a publication, which a successor at max_leases needs."""
+        if job.job.spec.max_leases and job.lease_seconds <= policy.MAX_PREDECESSOR_SECONDS:
+            for box_name, lease_id in job.job.leases.items():
+                if (box := fleet.boxes.get(box_name)) and (held := box.leases.get(lease_id)):
+                    self.add_lease(box, held)
 
     def refresh(self, jobs: Sequence[JobState], now: float) -> None:
         """Drop what a follower or a busy leader has left undecided, and list the urgent jobs.
@@ -121,9 +128,12 @@ def _can_precede(box: BoxState, held: HeldLease) -> bool:
 
 
 def _must_rotate(held: HeldLease) -> bool:
-    """A job at a limit on its leases would otherwise train on the same few boxes forever."""
-    is_chosen = zlib.crc32(held.lease.id.encode()) % policy.MEAN_CHAIN_LENGTH == 0
-    return is_chosen and not held.job.is_open
+    """A job at a limit on its leases would otherwise train on the same few boxes forever.
+
+    The first lease of a chain never rotates, since leases shorter than a round end their chains.
+    """
+    is_chosen = zlib.crc32(held.lease.id.encode()) % (policy.MEAN_CHAIN_LENGTH - 1) == 0
+    return is_chosen and bool(held.lease.predecessor_id) and not held.job.is_open
 
 
 def _can_be_queued(state: ClusterState, job: JobState, predecessor: HeldLease) -> bool:
