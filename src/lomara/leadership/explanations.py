@@ -150,6 +150,8 @@ def _describe_wait(job: JobState, now: float, status: ShareStatus) -> str:
         )
     if job.is_deferred:
         return f"no aggregator has spool space for an update of {core.upload_bytes} bytes"
+    if not job.paced_lease_count:
+        return "its round waits for its last leases; leasing resumes with the next version"
     if job.lease_count >= job.paced_lease_count:
         return (
             f"{subject} is paced at {job.lease_count} leases, so that each {WINDOW_SECONDS:.0f} s "

@@ -47,6 +47,8 @@ def plan_delays(
                 yield DelayRound(job.job.name, end_time)
         if job.fills_rounds and (end_time := _compute_upload_wait_time(job, now)):
             yield DelayRound(job.job.name, end_time)
+        if job.end_time < job.planned_end_time < math.inf:  # The last upload ends the delay.
+            yield DelayRound(job.job.name, job.planned_end_time + job.lease_seconds / 2)
     synchronous_jobs = [job for job in jobs if job.is_synchronous]
     jobs = [job for job in synchronous_jobs if _count_missing_seconds(job, now) > 0]
     boxes = queue.list_idle_boxes() if jobs else []
@@ -117,7 +119,7 @@ def _compute_wait_time(state: ClusterState, fleet: Fleet, job: JobState) -> floa
 
 def _count_missing_seconds(job: JobState, now: float) -> float:
     """Return the slot-seconds that a synchronous job must still start in its open round."""
-    if not job.is_open or now >= job.end_time or job.fills_rounds:
+    if not job.is_open or now >= job.end_time or job.fills_rounds or job.planned_end_time < math.inf:
         return 0.0
     seconds = get_least_share(job, 0.0) * job.round_seconds
     seconds += job.opening_lag - policy.DELAY_LAG_SECONDS

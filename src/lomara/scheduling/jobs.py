@@ -76,6 +76,7 @@ class JobState:
         self.opening_lag = 0.0  # lag_seconds at open_time.
         self.version_time = now  # When its next version is, or was, due.
         self.finish_time = now  # When a lease granted now must have ended.
+        self.planned_end_time = math.inf  # See plan_end_time.
         self.max_delay_seconds = 0.0  # Its last round can wait this much longer.
         self.started_seconds = 0.0  # The device time of the leases granted since open_time.
         self._partner_count = 0  # See _count_sum_partners.

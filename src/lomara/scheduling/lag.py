@@ -12,6 +12,7 @@ from lomara.scheduling.contention import project_contended_lag
 from lomara.scheduling.drf import Claim, FloatArray, compute_drf_allocation
 from lomara.scheduling.jobs import JobState
 from lomara.scheduling.ledger import WINDOW_SECONDS
+from lomara.scheduling.whole_rounds import plan_end_time
 
 FLOOR_PRIORITY = math.exp(policy.FLOOR_LAG_SECONDS / policy.LAG_SCALE_SECONDS)
 
@@ -268,6 +269,9 @@ def update_limits(job: JobState, now: float) -> None:
             left_count / (1 + max(0.0, left_seconds) / seconds),
             needed / job.supply.slots_per_lease,
         )
+    job.planned_end_time = plan_end_time(job)
+    if now + seconds / 2 > job.planned_end_time:  # The other slots would wait for a further lease.
+        job.paced_lease_count = 0
     if job.peer_wait_seconds < min(
         policy.PHASE_TOLERANCE * seconds, job.finish_time - now - seconds * policy.EXTENSION_MARGIN
     ):

@@ -252,6 +252,7 @@ class SchedulingObserver(StateObserver):
             if is_void and job.is_pending:
                 update_lag(job, 0.0, self.state.time)
             self._dispatcher.update_job(job, self.state.time)
+        self._queue.add_last_box(held.job, self.state.time)
 
     def on_lease_decided(self, lease: Lease) -> None:
         box, job = self.fleet.boxes[lease.box], self.jobs.get(lease.job)

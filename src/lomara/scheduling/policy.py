@@ -84,6 +84,8 @@ PHASE_ROUND_COUNT = 3.0
 
 # A synchronous round is extended if its job would otherwise end it with more lag than this.
 DELAY_LAG_SECONDS = 10.0
+# A synchronous round at max_leases lasts this many leases, if twice round_seconds allows that.
+MIN_ROUND_LEASE_COUNT = 4
 # Rounds whose ends differ by less than this fraction of a lease are extended and opened together.
 PHASE_TOLERANCE = 0.4
 # That holds for jobs whose lease times deviate by less than this fraction, and so end in waves.

@@ -14,6 +14,7 @@ from lomara.scheduling.jobs import JobState
 from lomara.scheduling.lag import FLOOR_PRIORITY
 from lomara.scheduling.last_starts import is_last_start
 from lomara.scheduling.speeds import estimate_train_seconds
+from lomara.scheduling.whole_rounds import choose_last_box
 
 # One step of a search examines this many boxes.
 _STEP_BOX_COUNT = 200
@@ -60,6 +61,15 @@ class BoxQueue:
     def list_idle_boxes(self) -> list[BoxState]:
         """Return the boxes with a free slot, and some that had one."""
         return [*self._idle, *(box for box in self.changed if not box.is_idle)]
+
+    def add_last_box(self, job: JobState, now: float) -> None:
+        """Decide first the box on which a slot's last lease best fills a round of whole leases."""
+        is_last = now + 1.5 * job.lease_seconds * job.duration_factor > job.planned_end_time
+        if is_last and job.is_open and job.index >= 0:
+            boxes = [box for box in self.list_idle_boxes() if box not in self.urgent]
+            boxes = [box for box in boxes if box.is_online and box.box.free_slot_count]
+            if box := choose_last_box(job, boxes, now):
+                self.urgent[box] = None
 
     def iterate(self, all_jobs: Collection[JobState], now: float) -> Iterator[BoxState | None]:
         """Yield None for each step of a search, so that the caller can bound its time.
