@@ -60,12 +60,12 @@ WORKLOADS = {
     "synchronous-round-not-dividing-window": create_synchronous_workload(
         1, 0.3, 0.1, train_seconds=155, round_seconds=240
     ),
-    "synchronous-at-max-leases": create_synchronous_workload(
-        1, 0.2, train_seconds=55, round_seconds=100, max_leases=10
+    "synchronous-at-max-leases-with-long-leases": create_synchronous_workload(
+        1, 0.3, train_seconds=130, round_seconds=180, max_leases=10
     ),
-    "short-leases-at-max-leases": create_workload(
+    "very-short-leases-at-max-leases": create_workload(
         [create_boxes(20)],
-        [create_task("a", update_mb=0.01, train_seconds=0.6, round_seconds=2, max_leases=2)],
+        [create_task("a", update_mb=0.01, train_seconds=0.3, round_seconds=3, max_leases=1)],
         610,
     ),
     "boxes-slower-than-declared": replace(

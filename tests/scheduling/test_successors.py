@@ -43,6 +43,14 @@ def test_task_at_max_leases_keeps_its_share_and_uses_every_box():
     assert len({start.box for start in list_starts(events)}) == 20
 
 
+@pytest.mark.slow
+def test_task_at_max_leases_with_three_leases_in_a_round_keeps_its_share():
+    task = create_task("a", update_mb=0.01, train_seconds=0.6, round_seconds=2, max_leases=2)
+    events = Simulator(create_workload([create_boxes(20)], [task], 610)).run()
+
+    assert create_report(events, include_bound=False).worst_share >= 0.9
+
+
 def test_change_of_a_task_exceeds_no_max_leases():
     workload = create_workload([create_boxes(10)], [LIMITED_TASK], 100)
     simulator = start_simulation(workload)

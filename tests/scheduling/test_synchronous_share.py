@@ -67,6 +67,15 @@ def test_mixed_workload_keeps_every_promise():
     assert not report.is_broken
 
 
+@pytest.mark.parametrize("seed", [1, 2, 3])
+def test_task_at_max_leases_keeps_its_useful_share(seed):
+    task = create_task("t0", max_staleness=0, train_seconds=55, round_seconds=100, max_leases=10)
+    workload = create_workload([create_boxes(100)], [task], 1000, speed_sigma=0.2)
+    report = create_report(Simulator(replace(workload, seed=seed)).run(), include_bound=False)
+    assert report.worst_useful_share >= 0.9
+    assert not report.is_broken
+
+
 def test_suspension_fits_three_leases_into_two_slots():
     """Each lease takes over half of a round, so one of them must run in both slots in turn."""
     tasks = [

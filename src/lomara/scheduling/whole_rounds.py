@@ -19,7 +19,8 @@ _MAX_BOX_COUNT = 200
 
 def plan_end_time(job: JobState) -> float:
     """Return when the last leases of the open round should end, or infinity for another job."""
-    if not (job.is_periodic and job.is_owed_max_leases and job.lease_seconds) or job.fills_rounds:
+    is_limited = job.is_periodic and job.is_owed_max_leases and job.lease_seconds
+    if not is_limited or job.fills_rounds or job.fills_fleet:
         return math.inf
     seconds = job.lease_seconds * job.duration_factor * policy.TIME_MARGIN
     round_seconds = job.job.spec.round_seconds
