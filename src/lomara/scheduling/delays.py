@@ -119,7 +119,12 @@ def _compute_wait_time(state: ClusterState, fleet: Fleet, job: JobState) -> floa
 
 def _count_missing_seconds(job: JobState, now: float) -> float:
     """Return the slot-seconds that a synchronous job must still start in its open round."""
-    if not job.is_open or now >= job.end_time or job.fills_rounds or job.planned_end_time < math.inf:
+    if (
+        not job.is_open
+        or now >= job.end_time
+        or job.fills_rounds
+        or job.planned_end_time < math.inf
+    ):
         return 0.0
     seconds = get_least_share(job, 0.0) * job.round_seconds
     seconds += job.opening_lag - policy.DELAY_LAG_SECONDS
