@@ -92,6 +92,7 @@ A file describes the commit that it names, and [the docs](../docs/architecture.m
 - [The scheduling policy: dispatch by lag](scheduling-by-lag.md)
 - [Tasks that arrive one after another](scheduling-arrivals.md)
 - [Misses of the share, traced to their decisions](share-traces.md)
+- [Synchronous rounds of whole leases at max_leases](whole-rounds.md)
 - [Suspending leases](suspension.md)
 - [The participation of slow boxes](slow-box-participation.md)
 - [Training times for each box and task](training-times.md)

@@ -64,3 +64,21 @@ similar boxes and fixes each lease's time, so it is an estimate and no proof eit
 3. Plan all synchronous jobs' starts jointly, per class of boxes, and let `count_slots` follow that plan.
 
 A second follow-up tester, a model, ran real clusters on overloaded cores. 5.4 gave 0.953, 0.958 and 0.913. With dropouts, two failovers and 30% of the boxes disconnected, it gave 0.861, against 0.883 simulated, and no round exceeded 1.5 times `round_seconds`. When every box vanished during an extension, the rounds were sealed 18 s later, as the worker dropped the boxes.
+
+## The offline schedules
+
+The rounds developer, a model, [narrowed the misses at `max_leases`](../whole-rounds.md). Long leases on very unequal boxes still miss there, and so do most such tasks beside others.
+
+[The schedules](../share-bounds.md#schedules) of contended tasks did not carry over. The columns are the three `synchronous-*` cases on unequal boxes, on less unequal ones and needing every box, then 24 workloads of 2 to 6 tasks with one `round_seconds`.
+
+| Rounds, with the present dispatcher | Unequal | Less unequal | Every box | Pass, mean |
+| --- | --- | --- | --- | --- |
+| The scheduler's | 0.825 | 0.793 | 0.834 | 12, 0.873 |
+| By hand: 200 s, seals 50 s apart | 0.899 | 0.923 | | |
+| By hand: in phase, of 130, 135 and 140 s | | | 0.693, 0.871, 0.921 | |
+| Contended jobs' seals spread evenly over 1.08 rounds, without other extensions | 0.858 | 0.785 | 0.871 | 12, 0.875 |
+| Spread over one round, with the other extensions | 0.837 | 0.809 | 0.898 | 14, 0.881 |
+| All jobs that fill the fleet spread over 1.1 rounds, without other extensions | 0.872 | 0.922 | 0.854 | 13, 0.879 |
+| Those spread over one round, with the other extensions | 0.867 | 0.898 | 0.898 | 14, 0.882 |
+
+None is in the scheduler: each gained at most two passes, and the last took one workload from 0.897 to 0.802. Spreading helps the less unequal case only if it starts in the first round, before any speed is measured and so before a job counts as contended.

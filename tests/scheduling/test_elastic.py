@@ -40,12 +40,12 @@ def list_broken_promises(report):
     return [name for name, result in report.promises.items() if result.verdict == "broken"]
 
 
-def test_task_at_max_leases_keeps_its_share_only_with_bounds():
+def test_task_at_max_leases_keeps_its_share_with_and_without_bounds():
     keys = {"max_leases": 4, "train_seconds": 70, "round_seconds": 100}
     nominal, nominal_fractions = run_workload(create_synchronous_workload(None, **keys))
     elastic, fractions = run_workload(create_synchronous_workload("0.8-1.6", **keys))
 
-    assert nominal.worst_share < 0.9 <= elastic.worst_useful_share
+    assert min(nominal.worst_share, elastic.worst_useful_share) >= 0.9
     assert (nominal_fractions, nominal.mean_work_fraction) == ([], None)
     assert elastic.mean_work_fraction == pytest.approx(sum(fractions) / len(fractions))
     assert min(fractions) >= 0.8 - 1e-6
