@@ -1,6 +1,6 @@
 # Synchronous rounds of whole leases at max_leases
 
-[The offline search](share-bounds.md) found schedules for the misses that a task's own settings cause. The rounds developer, a model, tried to bring their decisions into the scheduler. All figures are simulated.
+[The offline search](share-bounds.md) found schedules for the misses that a task's own settings cause. The rounds developer, a model, tried to bring their decisions into the scheduler. Figures are simulated unless noted.
 
 ## The problem
 
@@ -30,6 +30,9 @@ The limited task lost its pass in none. **In the last row, the other tasks all k
 One more fell from 0.916 to 0.805, where synchronous tasks filled the fleet. The rule therefore leaves out such tasks, which is the only decision that these seeds influenced.
 
 The earlier expected failure rose from 0.849 to 0.921, and its useful share from 0.761 to 0.915. Its updates an hour fell from 621 to 531, with 6 versions for 7 and 163 leases for 165.
+
+On real processes at six times the speed, a task with five leases of 55 s and `round_seconds = 100` on 50 boxes got a share and a useful share of 0.964. The earlier scheduler was not run there.
+`consortium` has no `max_leases`, and gave the same report before and after, at a fleet scale of 0.03 for 900 s.
 
 ## Options
 
