@@ -7,6 +7,11 @@ The testers, all models, had no time for these. None was repeated with a control
 - A reducer stops an aggregation without a report when one of its sums is deleted. A backup delays deletions, so that of a reopened round's part could stop the next aggregation of the same part, which then waits for the order's 60 s.
 - A task that lags because it waits for a gateway's spool may suspend or revoke another task's lease, and then get no grant.
 
+## From models and simulations
+
+- A node whose round trip to every other exceeds 0.2 s takes that for another program's queue, once its link budget has reached the least rate. In a modelled link with 0.25 s, one foreign burst of 4 s left the limit suspended for the remaining 270 s: the mean queue was 0.48 s instead of 0.24, at a higher rate. Up to 0.18 s, nothing changed.
+- With `max_leases = 1` on three cells of busy boxes, a finished task's six remaining evaluations took 320 s. They took about as long before the new division of quotas.
+
 ## Seen once
 
 - At each `cell move` of its site, a gateway logs its worker's exit with status 0 as an error.

@@ -32,6 +32,12 @@ All these runs counted a gateway's own sum in its spread. That needlessly widene
 
 The other changes were measured only together, [at full size](full-size-after.md). There, sums waited at most about 20 s for memory, so the limit on leases never applied, and only unit tests cover its new form.
 
+## Its cost with few boxes
+
+A tester, a model, simulated 26 workloads before and after. Most had two tasks that each need all of 120 or 160 boxes, with models of 25 to 1,000 MB at 3 to 40 sites.
+The useful share changed by -0.049 to +0.045, and `updates_per_hour` by -5.8% to +7.9%. The worst case had 400 MB, 8 sites and rounds of 90 s: its share fell from 0.862 to 0.813, and was 0.853 with 100 MB/s.
+With rounds of 120 s and faster links, the mean staleness rose from 0.37 to 0.78, for 29% less central traffic. No workload lost more updates.
+
 ## Not built
 
 | Option | Why not |

@@ -43,12 +43,15 @@ class Division:
 def test_every_cell_gets_its_part_of_a_small_limit_over_time():
     means = Division(2, [0.5, 0.3, 0.1, 0.1]).run(200, [50] * 4)
 
-    # Each handover idles a lease for one step.
-    assert means == pytest.approx([1.0, 0.6, 0.2, 0.2], rel=0.15)
+    # Only the second lease moves, and each handover idles it for one step.
+    assert means[0] == pytest.approx(1.0, rel=0.01)
+    assert means[1:].sum() > 0.88
+    assert means[1:] / means[1:].sum() == pytest.approx([0.6, 0.2, 0.2], rel=0.05)
 
 
 @pytest.mark.parametrize(
-    ("usable_counts", "expected"), [([1, 20, 0], [1, 9, 0]), ([2, 1, 2], [4, 4, 2])]
+    ("usable_counts", "expected"),
+    [([1, 20, 0], [1, 9, 0]), ([2, 1, 1], [5, 4, 1]), ([2, 1, 2], [4, 4, 2])],
 )
 def test_limit_goes_to_the_cells_that_can_use_it(usable_counts, expected):
     division = Division(10, [0.5, 0.5, 0.0])

@@ -2,10 +2,14 @@
 
 from unittest import mock
 
+import pytest
 from support.cells import Cell, Cells
+from support.scenario import FAMILY
 from support.scripted_cluster import ScriptedCluster, Site
 
 from lomara.core import commands
+from lomara.core.jobs.families import JOIN_SECONDS
+from lomara.core.updates import empty
 from lomara.leadership.cells import reports
 from lomara.protocol.site_api import SiteRules
 from lomara.protocol.tasks import TaskSpec
@@ -61,3 +65,63 @@ def test_report_omits_a_failed_box_and_can_be_encoded():
     cluster.run_until(cluster.timeline.now + 3)  # The failed box no longer offers the task.
 
     assert min(usable_counts) == 3
+
+
+class CountedDict(dict):
+    visit_count = 0
+
+    def __iter__(self):
+        for key in super().__iter__():
+            self.visit_count += 1
+            yield key
+
+
+def test_report_does_not_visit_every_lease():
+    cluster = ScriptedCluster([Site("north", 1, 20)], ["task"], cell_count=2)
+    keys = {"train_seconds": 20, "round_seconds": 20, "min_updates": 1}
+    cluster.submit_task(
+        TaskSpec(name="task", tenant="lab", dataset="data", trainer="trainer", **keys)
+    )
+    cluster.run_until(10)
+    cell = cluster.cells[1].controller
+    job = cell.state.jobs["task"]
+    job.leases = CountedDict(job.leases)
+
+    reports.create_job_report(cell.scheduler, cell.state, job, False)
+
+    assert len(job.leases) == 20
+    assert job.leases.visit_count <= 2
+
+
+@pytest.fixture
+def family_cells(monkeypatch):
+    """Each report of the family is due, and the first cell's three boxes have samples of both."""
+    monkeypatch.setattr(reports, "REPORT_SECONDS_PER_ITEM", 1.0)
+    cells = Cells()
+    for name in "xy":
+        cells.submit(name, **FAMILY | {"min_updates": 5, "target_updates": 9})
+    cells.root.compose("x")
+    cells.advance(JOIN_SECONDS)
+    cells.first.get_job("x").empty_members = dict.fromkeys("def", ())
+    cells.advance(reports.MAX_REPORT_INTERVAL_SECONDS)
+    return cells
+
+
+def test_sampled_boxes_are_counted_at_a_bounded_rate(family_cells, monkeypatch):
+    is_job_offered = mock.Mock(wraps=empty.is_job_offered)
+    monkeypatch.setattr(empty, "is_job_offered", is_job_offered)
+
+    for _ in range(10):  # 6 s, with 60 frames.
+        family_cells.exchange()
+
+    assert 3 <= is_job_offered.call_count <= 6
+
+
+def test_sampled_box_that_joins_the_round_is_counted_once(family_cells):
+    open_round = family_cells.root.get_job("x").open_round
+    assert open_round.remote.sampled_counts == {"x": 3, "y": 3}
+
+    family_cells.first.train("d", "x")
+    family_cells.exchange()
+
+    assert (open_round.box_count, open_round.remote.sampled_counts) == (1, {"x": 2, "y": 2})

@@ -138,8 +138,10 @@ def test_withheld_job_leaves_its_boxes_only_to_one_that_cannot_take_its_spool(up
         assert counts["small"] <= 4
 
 
-@pytest.mark.parametrize(("size_factor", "expected_count"), [(9, 1), (15, 5), (20, 5)])
-def test_job_gets_leases_while_smaller_updates_hold_its_spool(size_factor, expected_count):
+@pytest.mark.parametrize(
+    ("size_factor", "expected_sites"), [(9, ["", "site"]), (15, [""] * 5), (20, [""] * 5)]
+)
+def test_job_gets_leases_while_smaller_updates_hold_its_spool(size_factor, expected_sites):
     """Only one uses the centre if the spool could hold two of its updates for a sum."""
     leader = start_site(gateway_count=1, update_count=20, box_count=15)
     assert len(leader.collect_grants(2)) == 15
@@ -152,7 +154,7 @@ def test_job_gets_leases_while_smaller_updates_hold_its_spool(size_factor, expec
 
     large_leases = [x for x in leases if find_lease(leader.state, x.lease).job == "large"]
     sites = [leader.state.workers[x.upload_worker].info.site for x in large_leases]
-    assert sites.count("") == expected_count
+    assert sorted(sites) == expected_sites
 
 
 def set_central_queue(leader, queue_seconds):

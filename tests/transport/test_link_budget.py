@@ -114,6 +114,7 @@ def test_transfers_keep_a_part_of_a_link_that_another_program_fills():
 
     # The first seconds, in which the least round trip does not include the queue yet, and all.
     assert min(fmean(fractions[:300]), fmean(fractions)) > 0.35
+    assert fmean(fractions[-round(RESUME_INTERVAL_SECONDS / STEP_SECONDS) :]) > 0.35
 
 
 def test_queue_is_short_again_soon_after_the_other_program_ends():

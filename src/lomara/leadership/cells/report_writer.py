@@ -5,7 +5,7 @@ from typing import TypeVar
 from lomara.core.boxes.table import BoxTable
 from lomara.core.state import ClusterState
 from lomara.leadership.cells.frames import CellReports, JobReport, NormReport
-from lomara.leadership.cells.reports import JobReporter, create_job_report, create_norm_report
+from lomara.leadership.cells.reports import JobReporter, create_norm_report
 from lomara.protocol.cells import ROOT_CELL
 from lomara.scheduling.cluster_fleet import KnownBoxes, sample_known_boxes
 from lomara.scheduling.division import FleetSampler, compute_sample_seconds
@@ -34,10 +34,10 @@ class ReportWriter:
         state = self._state
         if not self.reporter.start_scan():
             return None
-        jobs = {}
-        for job in self.reporter.iterate_due_jobs():
-            jobs[job.name] = create_job_report(scheduler, state, job, job.name in complete_jobs)
-            self.reporter.record_report(job, jobs[job.name])
+        jobs = {
+            job.name: self.reporter.create_report(scheduler, job, job.name in complete_jobs)
+            for job in self.reporter.iterate_due_jobs()
+        }
         norms = {job.name: create_norm_report(job) for job in self.reporter.iterate_due_samples()}
         return CellReports(
             applied_sequence=state.peers[ROOT_CELL].applied_sequence,

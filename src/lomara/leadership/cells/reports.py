@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from itertools import islice
 from operator import attrgetter
 
@@ -53,6 +53,10 @@ class _Schedule:
     report_time: float = -math.inf
     item_count: int = 0  # The leases and updates that its last report visited, if those were all.
     norm_time: float = -math.inf
+    # By member: the boxes with samples in and outside the open round, as of sampled_time.
+    sampled_totals: dict[str, int] = field(default_factory=dict)
+    sampled_time: float = -math.inf
+    sampled_revision: int = -1
 
 
 def may_be_due(job: Job, time: float) -> bool:
@@ -71,6 +75,7 @@ class JobReporter:
         self._state = state
         self._schedules: dict[str, _Schedule] = {}
         self._next_scan_time = -math.inf
+        self._sampled_interval = 0.0  # Cluster seconds between two calls of count_sampled_boxes.
 
     def request_scan(self) -> None:
         self._next_scan_time = -math.inf
@@ -87,18 +92,39 @@ class JobReporter:
                 schedules[name] = _Schedule(job)
         if len(schedules) > len(state.jobs):
             self._schedules = {name: schedules[name] for name in state.jobs}
+        seconds = REPORT_SECONDS_PER_ITEM * sum(len(x.empty_members) for x in state.jobs.values())
+        seconds = min(seconds, MAX_REPORT_INTERVAL_SECONDS)
+        self._sampled_interval = state.clock.to_cluster_seconds(seconds)
         return True
 
     def request_report(self, job_name: str) -> None:
         if schedule := self._schedules.get(job_name):
             schedule.report_time = -math.inf
 
-    def record_report(self, job: Job, report: JobReport) -> None:
-        """The search for an expected update ends at the first one."""
+    def create_report(self, scheduler: Scheduler | None, job: Job, is_complete: bool) -> JobReport:
+        report = create_job_report(scheduler, self._state, job, is_complete)
         count = report.count
+        if len(job.tasks) > 1 and counts_sampled_boxes(self._state):
+            count.sampled_counts = self._estimate_sampled_counts(job)
+        # The search for an expected update ends at the first one.
         lease_count = 0 if count.expects_updates else len(job.leases)
         update_count = sum(len(item.leases) for item in count.pending_sums)
         self._schedules[job.name].item_count = lease_count + update_count
+        return report
+
+    def _estimate_sampled_counts(self, job: Job) -> dict[str, int]:
+        """Between two counts, each box that joins the round is assumed to be a counted one."""
+        state, schedule, current = self._state, self._schedules[job.name], job.open_round
+        joined_counts = {
+            task: len(current.boxes) - len(current.empty_boxes.get(task, ())) for task in job.tasks
+        }
+        is_due = state.time >= schedule.sampled_time + self._sampled_interval
+        if is_due or schedule.sampled_revision != job.revision:
+            schedule.sampled_time, schedule.sampled_revision = state.time, job.revision
+            counts = count_sampled_boxes(state, job)
+            schedule.sampled_totals = {task: x + joined_counts[task] for task, x in counts.items()}
+        totals = schedule.sampled_totals.items()
+        return {task: x - joined_counts[task] for task, x in totals if x > joined_counts[task]}
 
     def iterate_due_jobs(self) -> Iterator[Job]:
         state = self._state
@@ -177,7 +203,8 @@ def record_leases(report: JobReport, state: ClusterState, job: Job) -> None:
 def _add_supply(report: JobReport, scheduler: Scheduler, job: Job) -> None:
     planned = scheduler.jobs[job.name]
     report.count.available_count = planned.count_available_boxes()
-    waiting_count = len(job.pending_evaluations.keys() - job.leases)
+    waiting_count = len(job.pending_evaluations)
+    waiting_count -= len(job.pending_evaluations.keys() & job.leases.keys())  # Visits the smaller.
     report.evaluation_count = planned.evaluation_lease_count + waiting_count
     backoff_count = _estimate_backoff_count(scheduler, planned)
     # An estimate: the root notices if a cell leaves its part unused.
@@ -238,8 +265,6 @@ def _count_round(state: ClusterState, job: Job) -> RoundCount:
         awaits_shared_lease=must_await_shared_lease(state, job),
         extra_update_count=len(current.entries) - len(current.boxes),
     )
-    if len(job.tasks) > 1 and counts_sampled_boxes(state):
-        count.sampled_counts = count_sampled_boxes(state, job)
     report_time = state.get_time_after(2 * REPORT_INTERVAL_SECONDS)
     is_abort_near = abort_seconds and report_time >= current.open_time + abort_seconds
     is_thin = current.box_count < job.spec.min_updates or current.empty_boxes

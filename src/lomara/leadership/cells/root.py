@@ -12,12 +12,7 @@ from lomara.core.updates.limits import update_medians
 from lomara.core.updates.norm_sample import NormSample, hash_box_name
 from lomara.leadership.cells.frames import CellReports, JobReport, NormReport
 from lomara.leadership.cells.quotas import QuotaPlanner
-from lomara.leadership.cells.reports import (
-    JobReporter,
-    create_job_report,
-    create_norm_report,
-    may_be_due,
-)
+from lomara.leadership.cells.reports import JobReporter, create_norm_report, may_be_due
 from lomara.protocol.cells import ROOT_CELL
 from lomara.scheduling.cluster_fleet import ClusterFleet
 from lomara.scheduling.division import ClusterPlanner
@@ -165,8 +160,7 @@ class RootPlanner:
         remote_counts, own_reports = {}, views[ROOT_CELL].jobs
         for job in self._reporter.iterate_due_jobs():
             previous = own_reports.get(job.name)
-            report = own_reports[job.name] = create_job_report(scheduler, state, job, False)
-            self._reporter.record_report(job, report)
+            report = own_reports[job.name] = self._reporter.create_report(scheduler, job, False)
             if previous is None or previous.count != report.count:
                 self._changed_counts.add(job.name)
             if job.name in self._changed_counts and self._is_reported(job):
