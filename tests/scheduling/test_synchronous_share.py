@@ -76,6 +76,21 @@ def test_task_at_max_leases_keeps_its_useful_share(seed):
     assert not report.is_broken
 
 
+@pytest.mark.parametrize(
+    ("box_count", "round_seconds", "min_share", "min_version_count"),
+    [(20, 100, 0.9, 10), (10, 62, 0.8, 20)],
+)
+def test_round_at_max_leases_waits_for_no_lease_that_lacks_a_box(
+    box_count, round_seconds, min_share, min_version_count
+):
+    keys = {"train_seconds": 55, "round_seconds": round_seconds, "max_leases": 8}
+    tasks = [create_task("a", max_staleness=0, **keys)]
+    workload = create_workload([create_boxes(box_count, 1)], tasks, 1300, speed_sigma=0.1)
+    task = create_report(Simulator(workload).run(), include_bound=False).tasks["a"]
+    assert task.worst_share >= min_share
+    assert task.version_count >= min_version_count
+
+
 def test_suspension_fits_three_leases_into_two_slots():
     """Each lease takes over half of a round, so one of them must run in both slots in turn."""
     tasks = [

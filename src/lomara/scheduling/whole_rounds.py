@@ -27,7 +27,10 @@ def plan_end_time(job: JobState) -> float:
     max_seconds = MAX_ROUND_FACTOR * round_seconds - job.commit_seconds
     count = min(policy.MIN_ROUND_LEASE_COUNT, WINDOW_SECONDS // seconds)
     count = min(max(count, math.ceil(round_seconds / seconds)), max_seconds // seconds)
-    return job.open_time + max(count * seconds, round_seconds)
+    max_count = job.supply.box_count // max(job.job.lease_limit, 1)  # A box trains a version once.
+    if max_count < count and max_count * seconds < round_seconds:
+        return math.inf
+    return job.open_time + max(min(count, max_count) * seconds, round_seconds)
 
 
 def choose_last_box(job: JobState, boxes: list[BoxState], now: float) -> BoxState | None:
