@@ -28,8 +28,8 @@ Tests are under `tests/`. Those in bold are new.
 | 2.12, 10.15 | Its round needs the faulty box. | `gateway/test_update_limits.py::test_gross_change_of_an_integer_table_is_rejected` |
 | 2.30 | It expects a receipt for the faulty update. | **`core/test_limits.py::test_rejected_update_does_not_count_toward_the_minimum`** |
 | 2.3 | Its positional model now needs `variance_tensors`. With that key, the script passes. | `core/test_members.py::test_variance_of_one_head_is_no_rule_for_another` |
-| 4.14 | It needs a gateway's restart within 5 s, which took 9 s on busy cores, twice. | `core/test_min_sum_size.py::test_min_sum_size_ends_with_the_last_session_that_has_it_if_another_is_live` |
-| 4.17 | It waits for `lease.json`, but an upload now starts with `unsynced-lease.json`. | `compatibility/test_stored_agent_state.py::test_renamed_box_does_not_ask_about_its_former_names_update` |
+| 4.14 | It needs a gateway's restart within 5 s, which took 9 s on busy cores. On idle ones it passes. | `core/test_min_sum_size.py::test_min_sum_size_ends_with_the_last_session_that_has_it_if_another_is_live` |
+| 4.17 | It waits for `lease.json`, but an upload now starts with `unsynced-lease.json`. With that name, it passes. | `compatibility/test_stored_agent_state.py::test_renamed_box_does_not_ask_about_its_former_names_update` |
 | 8.5, with `--s3` | The backup can end before `cell add` does. | `deployment/test_backup_cells.py::test_backup_that_overlaps_the_addition_of_cells_takes_another_snapshot` |
 | 8.7 | Both boxes repeat one step, so as a majority they can raise the limit first. With `max_update_norm`, the script passes. | `learning/test_local_tensors.py::test_rejected_update_leaves_the_boxs_values_as_they_were` |
 | 11.12 | `compare_tasks` refuses the metric, which no mean has any longer. | `core/test_evaluation_record.py::test_no_mean_has_a_scalar_that_only_some_leases_declared` |
