@@ -22,6 +22,8 @@ def validate_state(state: ClusterState) -> None:
     _validate_jobs(state)
     _validate_references(state)
     assert all(is_dormant(state, state.jobs[name]) for name in state.dormant_jobs)
+    active_jobs = [job for name, job in state.jobs.items() if name not in state.dormant_jobs]
+    assert list(map(id, state.list_active_jobs())) == list(map(id, active_jobs))
 
 
 def _validate_boxes(state: ClusterState) -> None:

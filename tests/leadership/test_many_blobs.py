@@ -1,10 +1,10 @@
 """The lines of Python that a leader executes in one step do not grow with the blobs (16.68)."""
 
-import sys
 from types import SimpleNamespace
 
 import pytest
 from support.leader import Leader
+from support.line_counts import count_lines
 
 from lomara.coordinator.api.operations.cluster import summarize_cluster
 from lomara.core.blobs import add_blob
@@ -14,22 +14,6 @@ from lomara.protocol import link
 from lomara.protocol.values import Blob
 
 SMALL_COUNT, LARGE_COUNT = 300, 3000
-
-
-def count_lines(function):
-    line_count, previous_tracer = 0, sys.gettrace()
-
-    def trace_event(frame, event, argument):
-        nonlocal line_count
-        line_count += event == "line"
-        return trace_event
-
-    sys.settrace(trace_event)
-    try:
-        function()
-    finally:
-        sys.settrace(previous_tracer)
-    return line_count
 
 
 def run_leader(leader, seconds):

@@ -26,7 +26,7 @@ class Context:
 
     def mark_job(self, job: Job) -> None:
         """The job's definition has changed, or its part of a round may be ready."""
-        self.state.dormant_jobs.discard(job.name)
+        self.state.end_dormancy(job.name)
         if self.state.peers:
             self.changed_jobs[job.name] = None
             if self.state.is_root:

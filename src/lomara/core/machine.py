@@ -84,7 +84,7 @@ def apply_command(context: Context, command: commands.Command) -> None:
                     else:
                         _review_job(context, job)
                 if job.demand == "none" and is_dormant(state, job):
-                    state.dormant_jobs.add(job.name)
+                    state.start_dormancy(job.name)
             for job in budget.iterate_due_jobs(state, due_jobs):
                 _review_job(context, job)
         case commands.StartEpoch(epoch, leader):

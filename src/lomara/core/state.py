@@ -9,6 +9,7 @@ from typing import Literal
 
 from msgspec import Struct, field
 
+from lomara.core.active_jobs import ActiveJobIndex
 from lomara.core.blob_index import BlobIndex
 from lomara.core.cells.state import Peer, PendingSum, Quota, Reopening, RoundCount, SiteMove
 from lomara.core.evaluations.state import (
@@ -769,6 +770,10 @@ class ClusterState(Struct, dict=True):
     def blob_index(self) -> BlobIndex:
         return BlobIndex(self.blobs.values())
 
+    @cached_property
+    def _active_job_index(self) -> ActiveJobIndex:
+        return ActiveJobIndex(self.jobs, self.dormant_jobs)
+
     @property
     def is_root(self) -> bool:
         return self.cell == ROOT_CELL
@@ -814,8 +819,32 @@ class ClusterState(Struct, dict=True):
         return self.enrolled_boxes.get(name) or self.enrolled_gateways.get(name, "")
 
     def list_active_jobs(self) -> list[Job]:
-        """Return those that are not dormant."""
-        return [job for name, job in self.jobs.items() if name not in self.dormant_jobs]
+        """Return those that are not dormant, in the order of `jobs`."""
+        return self._active_job_index.list_jobs()
+
+    def list_active_task_names(self) -> list[str]:
+        """Return those of the running and the paused tasks, in the order of their jobs."""
+        names = (name for job in self.list_active_jobs() for name in job.tasks)
+        return [name for name in names if not self.tasks[name].has_ended]
+
+    # Only these four methods change `jobs` and dormant_jobs, which keeps the index current.
+    def add_job(self, job: Job) -> None:
+        self._active_job_index.add_job(job)
+        self.jobs[job.name] = job
+
+    def remove_job(self, name: str) -> None:
+        self._active_job_index.remove_job(name)
+        del self.jobs[name]
+        self.dormant_jobs.discard(name)
+
+    def start_dormancy(self, name: str) -> None:
+        self._active_job_index.deactivate_job(name)
+        self.dormant_jobs.add(name)
+
+    def end_dormancy(self, name: str) -> None:
+        if name in self.dormant_jobs:
+            self._active_job_index.add_job(self.jobs[name])
+            self.dormant_jobs.remove(name)
 
     def list_node_workers(self) -> list[WorkerInfo]:
         """Return the live workers of the cluster's own nodes."""

@@ -20,7 +20,7 @@ class RoundCompletion:
 
     def find_complete_rounds(self, scheduler: Scheduler) -> list[CompleteRound]:
         commands, box_indexes = [], {}
-        for job in scheduler.jobs.values():
+        for job in scheduler.fleet.jobs:
             if job.job.spec.target_updates != "all" or not _can_complete(job):
                 continue
             name = job.job.name

@@ -118,7 +118,7 @@ class CreditAllocator:
             self.resource = "spool"
         jobs = [
             job
-            for job in self._state.jobs.values()
+            for job in self._state.list_active_jobs()
             if job.upload_bytes <= max_spool_bytes
             and self._state.tasks[job.tasks[0]].status == "running"
         ]

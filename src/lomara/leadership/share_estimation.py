@@ -5,6 +5,7 @@ from collections.abc import Sequence
 import numpy as np
 from msgspec.structs import replace
 
+from lomara.core.jobs.composition import sort_by_submission
 from lomara.core.jobs.demand import is_waiting_for_members
 from lomara.core.rounds.sealing import MAX_ROUND_FACTOR
 from lomara.leadership.availability import FAILING
@@ -50,9 +51,8 @@ def forecast_outlook(
         return None
     supply_table.add_job(requirements)
     state, supply = scheduler.state, supply_table.supplies[requirements]
-    tasks = [
-        task for name, task in state.tasks.items() if task.status == "running" and name != spec.name
-    ]
+    tasks = [state.tasks[x] for x in sort_by_submission(state, state.list_active_task_names())]
+    tasks = [task for task in tasks if task.status == "running" and task.spec.name != spec.name]
     specs = [*(task.spec for task in tasks), spec]
     jobs = [scheduler.jobs[task.job] for task in tasks]
     if cluster is not None:

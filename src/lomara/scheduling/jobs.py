@@ -25,6 +25,7 @@ class JobState:
     def __init__(self, job: Job, now: float) -> None:
         self.job = job
         self.index = -1  # In the list of jobs that can be leased.
+        self.sequence = 0  # Increases in the order of Scheduler.jobs.
         self.is_pending = False
         self.is_waiting = False  # For members or unreadable blobs. It then has no entitlement.
         self.pending_since = now

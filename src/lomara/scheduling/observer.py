@@ -2,7 +2,8 @@
 
 import math
 from collections.abc import Callable, Iterable
-from itertools import islice
+from itertools import count, islice
+from operator import attrgetter
 
 from lomara.core.jobs.demand import is_waiting_for_members
 from lomara.core.jobs.inputs import find_unreadable_inputs
@@ -44,6 +45,7 @@ class SchedulingObserver(StateObserver):
         self.state = state
         self.fleet = Fleet()
         self.jobs: dict[str, JobState] = {}
+        self._job_counter = count()
         self._dispatcher = Dispatcher(state, [], self.jobs)
         self.planner = Planner(state, self.fleet, report_error)
         self._queue = BoxQueue(self.fleet, state.time)
@@ -54,6 +56,14 @@ class SchedulingObserver(StateObserver):
         self.has_removed_job = False  # In fleet.jobs. No entitlement changes until the restart.
         self._are_delays_due = False
         self._vanished_slot_count = 0.0
+
+    def list_active_jobs(self) -> list[JobState]:
+        """Return those that are not dormant, in the order of `jobs`.
+
+        They include every job that is pending or paused, or has a lease.
+        """
+        jobs = [self.jobs[job.name] for job in self.state.list_active_jobs()]
+        return sorted(jobs, key=attrgetter("sequence"))
 
     def divide_among_tasks(self, task_names: tuple[str, ...]) -> dict[str, float]:
         """Return each task's part of a merged lease: its entitlement over their sum."""
@@ -293,6 +303,7 @@ class SchedulingObserver(StateObserver):
         state = self.jobs.get(job.name)
         if state is None:
             state = self.jobs[job.name] = JobState(job, now)
+            state.sequence = next(self._job_counter)
             self._inherit(state)
         is_pending = _is_running(self.state, job)
         if is_pending != state.is_pending:

@@ -2,7 +2,7 @@
 
 import math
 from collections import deque
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
 from operator import attrgetter
 
 import numpy as np
@@ -26,6 +26,8 @@ _MAX_ROUTINE_RATE = 2_000
 _MAX_EMPTY_VISIT_RATE = 300
 # The sweep looks for further jobs that lag this often.
 _CONTENDER_SECONDS = 0.25
+
+JobLister = Callable[[], Collection[JobState]]
 
 
 class BoxQueue:
@@ -71,11 +73,11 @@ class BoxQueue:
             if box := choose_last_box(job, boxes, now):
                 self.urgent[box] = None
 
-    def iterate(self, all_jobs: Collection[JobState], now: float) -> Iterator[BoxState | None]:
+    def iterate(self, list_jobs: JobLister, now: float) -> Iterator[BoxState | None]:
         """Yield None for each step of a search, so that the caller can bound its time.
 
         A box leaves the queue only when the caller resumes, so the caller may stop early.
-        `all_jobs` includes the paused jobs, which the fleet omits though they may hold leases.
+        list_jobs() includes the paused jobs, which the fleet omits though they may hold leases.
         """
         ready, is_sweeping = self._ready, False
         while True:
@@ -92,7 +94,7 @@ class BoxQueue:
                 self.changed.clear()
                 self._generator.shuffle(ready)
             elif not (
-                self._search_idle_boxes() or (is_sweeping := self._advance_sweep(all_jobs, now))
+                self._search_idle_boxes() or (is_sweeping := self._advance_sweep(list_jobs, now))
             ):
                 return
             elif not ready:
@@ -123,7 +125,7 @@ class BoxQueue:
             job.search_count = max(0, left_count - count)
         return bool(jobs)
 
-    def _advance_sweep(self, all_jobs: Collection[JobState], now: float) -> bool:
+    def _advance_sweep(self, list_jobs: JobLister, now: float) -> bool:
         """Find the boxes that are overdue, or where a lagging job may displace a lease."""
         boxes, sweep, seconds = self._fleet.indexed_boxes, self._sweep, self._sweep_seconds
         # The fraction of a pass must reach exactly 1, or a fleet of one box is never swept.
@@ -145,7 +147,7 @@ class BoxQueue:
                 now + _CONTENDER_SECONDS,
                 self._fleet.jobs,
             )
-            self._contenders = _list_contenders(all_jobs, now)
+            self._contenders = _list_contenders(list_jobs(), now)
         jobs = [job for job in self._contenders if job.projected_lag > policy.LAG_SCALE_SECONDS]
         jobs.sort(key=attrgetter("priority"), reverse=True)
         # A large fleet frees slots so often that only a starving job needs every box examined.

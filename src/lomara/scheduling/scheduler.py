@@ -64,6 +64,7 @@ class Scheduler(SchedulingObserver):
         super().__init__(state, report_error)
         self._restart_timer = ScanTimer(state, RESTART_SECONDS_PER_JOB, MAX_RESTART_SECONDS)
         self._deferred_jobs: list[JobState] = []
+        self._limited_job_names: list[str] = []  # Of the last set_lease_limits.
         self._max_substitute_bytes = 0  # Of the box that is being visited.
         self._refresh_time = self._next_sample_time = state.time
         self._refreshed_change_count = 0
@@ -140,9 +141,9 @@ class Scheduler(SchedulingObserver):
         # When many leases end together, their successors' deadlines must include any delay.
         if self._are_delays_due or 4 * len(queue.changed) > len(self.fleet.boxes):
             self._are_delays_due = False
-            yield from plan_delays(self.state, self.jobs.values(), self.fleet, queue)
+            yield from plan_delays(self.state, self.list_active_jobs(), self.fleet, queue)
         decide, idle_visit_count = self._dispatcher.decide, 0
-        for box in queue.iterate(self.jobs.values(), now):
+        for box in queue.iterate(self.list_active_jobs, now):
             decisions = decide(box, now) if box and box.is_online else ()
             self._max_substitute_bytes = 0
             yield from decisions
@@ -170,9 +171,9 @@ class Scheduler(SchedulingObserver):
         now, planner, fleet = self.state.time, self.planner, self.fleet
         if self._are_jobs_changed and self._restart_timer.try_start_scan():
             self._are_jobs_changed = self.has_removed_job = False
-            for job in self.jobs.values():
+            for job in fleet.jobs:
                 job.index = -1
-            jobs = [job for job in self.jobs.values() if job.is_pending]
+            jobs = [job for job in self.list_active_jobs() if job.is_pending]
             self._dispatcher = Dispatcher(self.state, jobs, self.jobs)
             fleet.set_jobs(jobs)
             planner.restart()
@@ -210,10 +211,11 @@ class Scheduler(SchedulingObserver):
 
     def set_lease_limits(self, limits: dict[str, int]) -> None:
         """Replace the most leases of each job that the servers can take."""
-        for name, job in self.jobs.items():
-            if (limit := limits.get(name, math.inf)) != job.server_lease_count:
+        for job in filter(None, map(self.jobs.get, chain(self._limited_job_names, limits))):
+            if (limit := limits.get(job.job.name, math.inf)) != job.server_lease_count:
                 job.server_lease_count = limit
                 self._dispatcher.update_job(job, self.state.time)
+        self._limited_job_names = list(limits)
 
     def _refresh(self, now: float) -> None:
         """Scale the entitlements to the online fleet, and update every job's target and lag."""

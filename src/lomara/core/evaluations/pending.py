@@ -69,7 +69,7 @@ def _compute_review_time(
 
 def request_review(state: ClusterState, task: Task, real_seconds: float = REVIEW_SECONDS) -> None:
     job, time = state.jobs[task.job], state.get_time_after(real_seconds)
-    state.dormant_jobs.discard(job.name)
+    state.end_dormancy(job.name)
     if job.evaluation_review_time is None or time < job.evaluation_review_time:
         job.evaluation_review_time = time
 

@@ -102,7 +102,7 @@ def list_scalars(specs: Sequence[TaskSpec]) -> tuple[str, ...]:
 
 def sort_by_submission(state: ClusterState, task_names: Sequence[str]) -> list[str]:
     """A job that has not started takes the trunk of its first task."""
-    return [name for name in state.tasks if name in task_names]
+    return list(filter(set(task_names).__contains__, state.tasks))
 
 
 def create_job(state: ClusterState, task_names: Sequence[str]) -> Job:
@@ -136,7 +136,7 @@ def create_job(state: ClusterState, task_names: Sequence[str]) -> Job:
         refresh_quantization(job)
     if needs_keyframe(state, job):
         job.model_id = None
-    state.jobs[job.name] = job
+    state.add_job(job)
     retain_blob(state, job.model_id)
     for task in tasks:
         task.job = job.name
@@ -154,8 +154,7 @@ def mark_replaced_trunks(tasks: Sequence[Task]) -> None:
 
 def remove_job(context: Context, job: Job) -> None:
     sealed_ids = list_sum_ids(job.sealed_round) if job.sealed_round else []
-    del context.state.jobs[job.name]
-    context.state.dormant_jobs.discard(job.name)
+    context.state.remove_job(job.name)
     context.expected_boxes.pop(job.name, None)
     for blob_id in (
         job.model_id,

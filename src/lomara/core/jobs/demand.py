@@ -108,7 +108,7 @@ def refresh_demand(context: Context, job: Job, *, changed: bool = False) -> None
 
 def refresh_evaluations(context: Context, job: Job, *, may_postpone: bool = True) -> None:
     state = context.state
-    state.dormant_jobs.discard(job.name)
+    state.end_dormancy(job.name)
     tasks = [state.tasks[name] for name in job.tasks]
     accepts_leases = (
         all(task.status in ("running", "finished") for task in tasks)

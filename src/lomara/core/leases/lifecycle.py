@@ -73,7 +73,7 @@ def get_job_leases(state: ClusterState, job: Job) -> Iterator[Lease]:
 def count_running_leases(state: ClusterState) -> int:
     """A lease that was granted before a split is in several jobs, ahead of their own leases."""
     own_count, inherited_ids = 0, set()
-    for job in state.jobs.values():
+    for job in state.list_active_jobs():
         own_count += state.tasks[job.tasks[0]].running_count
         for box, lease_id in job.leases.items():
             lease = state.boxes[box].leases[lease_id]

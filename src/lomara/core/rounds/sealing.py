@@ -67,7 +67,7 @@ def advance_round(context: Context, job: Job) -> None:
     if job.is_minimum_raised or job.open_round.min_box_count > job.spec.min_updates:
         _follow_round_minimum(context, job)
     state, spec, current = context.state, job.spec, job.open_round
-    state.dormant_jobs.discard(job.name)
+    state.end_dormancy(job.name)
     review_refused_boxes(context, job)
     if state.gateway_sites and state.time >= current.open_time + spec.round_seconds:
         revoke_leases_without_partners(context, job)

@@ -12,7 +12,7 @@ def check_active_count(state: ClusterState) -> None:
     """Call before a task is submitted, or continues after its end."""
     if len(state.tasks) < MAX_ACTIVE_TASK_COUNT:
         return
-    if sum(not task.has_ended for task in state.tasks.values()) >= MAX_ACTIVE_TASK_COUNT:
+    if len(state.list_active_task_names()) >= MAX_ACTIVE_TASK_COUNT:
         raise LomaraError(
             "too_large",
             f"the cluster has {MAX_ACTIVE_TASK_COUNT} running or paused tasks; cancel some, or "
