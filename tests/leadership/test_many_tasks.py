@@ -77,6 +77,14 @@ def test_step_executes_no_line_for_an_ended_task(monkeypatch, step_name):
     assert count_added_lines(STEPS[step_name], has_ended=True) < 0.5
 
 
+def test_aggregation_result_executes_no_line_for_another_task():
+    def report_result(leader):
+        blob = Blob("0-result", "digest", 1000, ["a", "b"])
+        leader.report("a", link.RoundAggregated("task", 0, blob, 1.0, [], blob, None))
+
+    assert count_added_lines(report_result, has_ended=False) < 0.5
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="16.81")
 def test_plan_executes_few_lines_for_a_task_without_boxes():
     assert count_added_lines(STEPS["plan"], has_ended=False) < 100

@@ -141,9 +141,14 @@ class AggregationDispatcher:
         self, worker_name: str, report: RoundAggregated | JobComposed | SumsCompacted
     ) -> None:
         """Call after the state machine has applied `report`. A result that it discarded failed."""
-        for job in self._state.list_active_jobs():
+        state = self._state
+        if isinstance(report, SumsCompacted):  # It names no job.
+            jobs = state.list_active_jobs()
+        else:
+            jobs = [state.jobs[report.job]] if report.job in state.jobs else []
+        for job in jobs:
             current = job.sealed_round or job.open_round
-            if current.id == report.round_id and _is_result_missing(self._state, job, report):
+            if current.id == report.round_id and _is_result_missing(state, job, report):
                 message = f"its {type(report).__name__} was refused, because too few copies count"
                 self.record_failure(worker_name, OrderFailed(report.round_id, message))
 
