@@ -1,9 +1,10 @@
 """Real TLS handshakes over memory buffers."""
 
 import ssl
-from datetime import timedelta
+from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 from cryptography import x509
@@ -230,3 +231,13 @@ def test_node_certificate_without_hosts_is_only_a_client(
 
     assert x509.SubjectAlternativeName.oid not in [extension.oid for extension in extensions]
     assert (identity.role, identity.name) == ("node", "operator")
+
+
+def test_certificate_from_a_clock_that_is_ahead_is_valid_now(authority: Authority) -> None:
+    now = datetime.now(UTC)
+    with mock.patch("lomara.security.certificates.datetime") as clock:
+        clock.now.return_value = now + timedelta(days=10)
+        request = create_signing_request(create_private_key())
+        certificate = authority.sign_request(request, BOX, BOX_LIFETIME)
+
+    assert certificate.not_valid_before_utc < now < certificate.not_valid_after_utc

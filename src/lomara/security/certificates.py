@@ -187,8 +187,9 @@ class Authority:
         subject = x509.Name([x509.NameAttribute(*item) for item in attributes.items() if item[1]])
         if not (is_node or serial):
             serial = self.serial_prefix + secrets.token_hex(15)
+        issuer, start_time = self.certificate.subject, self.certificate.not_valid_before_utc
         builder = _start_certificate(
-            subject, self.certificate.subject, public_key, lifetime, False, serial
+            subject, issuer, public_key, lifetime, False, serial, start_time
         )
         usages = [ExtendedKeyUsageOID.CLIENT_AUTH]
         if identity.role == "gateway":
@@ -253,7 +254,9 @@ def _start_certificate(
     lifetime: timedelta,
     is_authority: bool,
     serial: str | None = None,
+    max_start_time: datetime | None = None,
 ) -> x509.CertificateBuilder:
+    """max_start_time keeps a clock that is ahead from issuing one that is not yet valid."""
     now = datetime.now(UTC)
     key_usage = x509.KeyUsage(
         digital_signature=True,
@@ -273,7 +276,7 @@ def _start_certificate(
         .issuer_name(issuer)
         .public_key(public_key)
         .serial_number(int(serial, 16) if serial else x509.random_serial_number())
-        .not_valid_before(now - CLOCK_SKEW_ALLOWANCE)
+        .not_valid_before(min(now - CLOCK_SKEW_ALLOWANCE, max_start_time or now))
         .not_valid_after(now + lifetime)
         .add_extension(constraints, critical=True)
         .add_extension(key_usage, critical=True)
