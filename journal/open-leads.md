@@ -79,7 +79,6 @@ The testers, all models, had no time for these. None was repeated with a control
 
 - A held update keeps its reservation, so a spool needs up to twice the leases' bytes instead of 1.2 times. A spool that limits updates of up to 1 MB was not run, and takes hundreds of leases for each worker.
 - A lower `round_seconds` or a new `target_updates` does not end a hold, so one round can wait up to 60 s for updates that have arrived.
-- With cells, a synchronous task at `max_leases = 1` with `min_updates = 3` can start a fourth lease before its cell learns that the round has its minimum. The planned delay then waits for that lease, and revokes it. Two simulated workloads fell from 0.96 and 0.98 to 0.86 and 0.89 when rounds of whole leases were added, while most with cells rose.
 - With `min_sum_size`, a 16-bit tensor that a lease sets to zero at a `work_fraction` of exactly 0.5 has base + delta = -base, which the gateway takes for undithered. Seen only by calling the encoder and the check.
 
 ## Resolved leads

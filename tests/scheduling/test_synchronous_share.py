@@ -91,6 +91,14 @@ def test_round_at_max_leases_waits_for_no_lease_that_lacks_a_box(
     assert task.version_count >= min_version_count
 
 
+def test_task_with_one_lease_keeps_its_share_with_cells():
+    keys = {"train_seconds": 30, "round_seconds": 54, "max_leases": 1, "min_updates": 3}
+    tasks = [create_task("a", max_staleness=0, **keys)]
+    workload = create_workload([create_boxes(24, 1)], tasks, 1200, speed_sigma=0.15, site_count=6)
+    events = Simulator(replace(workload, seed=9514), cell_count=2).run()
+    assert create_report(events, include_bound=False).worst_share >= 0.9
+
+
 def test_suspension_fits_three_leases_into_two_slots():
     """Each lease takes over half of a round, so one of them must run in both slots in turn."""
     tasks = [

@@ -22,6 +22,8 @@ def plan_end_time(job: JobState) -> float:
     is_limited = job.is_periodic and job.is_owed_max_leases and job.lease_seconds
     if not is_limited or job.fills_rounds or job.fills_fleet:
         return math.inf
+    if job.job.quota and job.job.spec.max_leases == 1 < job.job.spec.min_updates:
+        return math.inf  # A cell learns late that the round has its minimum, and starts one more.
     seconds = job.lease_seconds * job.duration_factor * policy.TIME_MARGIN
     round_seconds = job.job.spec.round_seconds
     max_seconds = MAX_ROUND_FACTOR * round_seconds - job.commit_seconds
