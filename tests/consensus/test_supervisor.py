@@ -1,6 +1,7 @@
 """Restarts of real etcd members on current, old and empty disks."""
 
 import asyncio
+import itertools
 import socket
 from collections.abc import Iterator
 from pathlib import Path
@@ -129,6 +130,25 @@ async def test_forced_recovery_of_a_majority_keeps_the_last_write(etcd: EtcdClus
     etcd.start("node0", "node1")
     await etcd.wait_for_advice("node0", "waiting for node2,")
     async with connect_operator(etcd.local.directory) as operator:
+        assert await operator.recover_quorum() == ["node2"]
+    assert await etcd.read("node0") == [b"acknowledged"]
+
+
+async def test_forced_recovery_waits_for_a_survivor_that_misses_probes(
+    etcd: EtcdCluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    await etcd.commit("node2", b"acknowledged")
+    etcd.kill(*etcd.names)
+    etcd.start("node0", "node1")
+    await etcd.wait_for_advice("node0", "waiting for node2,")
+    async with connect_operator(etcd.local.directory) as operator:
+        get_statuses, call_counter = operator._supervisors.get_statuses, itertools.count()
+
+        async def omit_first_answers(nodes):
+            is_busy = next(call_counter) < 3
+            return await get_statuses([x for x in nodes if not (is_busy and x.name == "node1")])
+
+        monkeypatch.setattr(operator._supervisors, "get_statuses", omit_first_answers)
         assert await operator.recover_quorum() == ["node2"]
     assert await etcd.read("node0") == [b"acknowledged"]
 

@@ -234,6 +234,7 @@ def recover_quorum(
             "sure that those are stopped, then pass --accept-data-loss",
         )
     lost_names = run_operation(directory, lambda operator: operator.recover_quorum())
-    print("The cluster has a quorum again.")
+    omitted = f", without the logs of {', '.join(lost_names)}" if lost_names else ""
+    print(f"The cluster has a quorum again{omitted}.")
     for name in lost_names:
         print(f"Start {name} again, or run `lomara cluster replace {name}`.")

@@ -59,6 +59,10 @@ from lomara.security.profile import load_profile
 QUORUM_CHECK_SECONDS = 1.0
 QUORUM_CHECK_COUNT = 8
 RECOVERY_ATTEMPT_COUNT = 3
+# For which a recovery asks the absent coordinators, by how many of them have answered.
+MINORITY_PROBE_SECONDS = 15.0
+MAJORITY_PROBE_SECONDS = 3.0
+PROBE_INTERVAL_SECONDS = 0.25
 # A coordinator that restarts holds the membership lock until it votes again.
 REMOVAL_RETRY_SECONDS = 30.0
 # A node that restarts, or an inventory that is late, can make a last copy available in this time.
@@ -313,7 +317,7 @@ class ClusterOperator:
 
     async def recover_quorum(self) -> list[str]:
         """Force a quorum among the reachable coordinators, and return the others' names."""
-        node_list, statuses = await self._find_coordinators()
+        node_list, statuses = await self._find_survivors()
         nodes = node_list.coordinators
         if not statuses:
             raise LomaraError("unavailable", "no coordinator answers; start the surviving nodes")
@@ -331,6 +335,24 @@ class ClusterOperator:
         file_lists = [status.node_list for status in statuses.values() if status.node_list]
         await _retry_commit(partial(self._commit_lost_list, node_list, file_lists))
         return [node.name for node in nodes if node.name not in cold_start.reports]
+
+    async def _find_survivors(self) -> tuple[NodeList, dict[str, SupervisorStatus]]:
+        """Like _find_coordinators, but a busy or starting one may have the latest log."""
+        start_time = time.monotonic()
+        node_list, statuses = await self._find_coordinators()
+        while len(statuses) < len(node_list.coordinators):
+            has_majority = 2 * len(statuses) > len(node_list.coordinators)
+            timeout = MAJORITY_PROBE_SECONDS if has_majority else MINORITY_PROBE_SECONDS
+            has_voter = any(status.state == "voter" for status in statuses.values())
+            if has_voter or time.monotonic() > start_time + timeout:
+                break
+            await asyncio.sleep(PROBE_INTERVAL_SECONDS)
+            latest_list, answers = await self._find_coordinators()
+            if latest_list.coordinators == node_list.coordinators:
+                statuses |= answers
+            elif latest_list.version > node_list.version:
+                node_list, statuses = latest_list, answers
+        return node_list, statuses
 
     async def _commit_lost_list(self, latest: NodeList, file_lists: list[NodeList]) -> None:
         """Commit `latest` if the recovered log lacks it, as a majority's does with an old disk.
