@@ -14,6 +14,8 @@ The testers, all models, had no time for these. None was repeated with a control
 
 ## Seen once
 
+- The leader changed 10 s after a clock jump of 105 days, on loaded cores.
+- The script of 14.2 gave a share of 0.878 on a loaded machine, where device time was that low before its trigger. A repetition gave 0.93.
 - At each `cell move` of its site, a gateway logs its worker's exit with status 0 as an error.
 - A vanished leader stopped grants for 2.0, 2.1 and 3.3 s in one run on two overloaded cores, probably because reads of etcd stayed slow. Ten later ones took at most 1.82 s.
 - Workers logged uvloop's "Fatal error on SSL protocol" three times during partitions, without another effect.
