@@ -1,6 +1,7 @@
 """The operator's commands, run from a copy of the cluster directory that lacks later changes."""
 
 import asyncio
+import math
 import shutil
 from collections.abc import Iterator
 from pathlib import Path
@@ -13,6 +14,7 @@ from support.etcd import EtcdCluster, run_etcd_cluster, wait_until
 from lomara.cli import certificate
 from lomara.config import CLUSTER_FILE_NAME, NodeSpec, load_node_config
 from lomara.consensus.endpoints import create_etcd_client
+from lomara.consensus.keys import CLUSTER_KEY
 from lomara.consensus.peers import create_node_list
 from lomara.consensus.serials import read_node_serials
 from lomara.deployment.initialize import ClusterDirectory, create_cluster, plan_nodes
@@ -253,3 +255,40 @@ async def test_reissue_skips_a_node_to_which_another_copy_gave_a_new_key(
     warnings = capsys.readouterr().err
     assert "node2/identity.crt is not reissued" in warnings
     assert "node1 is not reissued" in warnings
+
+
+async def test_recovery_adopts_the_later_list_of_a_survivor_that_starts_late(
+    etcd: EtcdCluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """16.88: only node1's file has a revocation, which changed no coordinator."""
+    copy = copy_directory(etcd.local.directory, tmp_path / "copy", 3)
+    async with connect_operator(copy) as operator:
+        membership = await operator._read_membership()
+        await membership.commit([membership.put_value(CLUSTER_KEY, copy.load_config())])
+    cluster = replace(copy.load_config(), revoked_node_serials=("ab",))
+    etcd.kill(*etcd.names)
+    save_toml(etcd.get_directory("node1") / CLUSTER_FILE_NAME, cluster)
+
+    async def start_node(name: str) -> None:
+        async def has_started() -> bool:
+            return name in await etcd.get_statuses()
+
+        etcd.start(name)
+        await wait_until(has_started)
+
+    await start_node("node0")
+    monkeypatch.setattr("lomara.deployment.membership.MINORITY_PROBE_SECONDS", math.inf)
+    async with connect_operator(copy) as operator:
+        find_coordinators = operator._find_coordinators
+
+        async def find_before_start():
+            monkeypatch.setattr(operator, "_find_coordinators", find_coordinators)
+            result = await find_coordinators()
+            await start_node("node1")
+            return result
+
+        monkeypatch.setattr(operator, "_find_coordinators", find_before_start)
+        assert await operator.recover_quorum() == ["node2"]
+
+    async with etcd.open_log("node0") as log:
+        assert await log.read_node_list() == cluster

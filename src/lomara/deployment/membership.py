@@ -349,8 +349,8 @@ class ClusterOperator:
             await asyncio.sleep(PROBE_INTERVAL_SECONDS)
             latest_list, answers = await self._find_coordinators()
             if latest_list.coordinators == node_list.coordinators:
-                statuses |= answers
-            elif latest_list.version > node_list.version:
+                answers = statuses = statuses | answers
+            if latest_list.version > node_list.version:
                 node_list, statuses = latest_list, answers
         return node_list, statuses
 
