@@ -44,6 +44,7 @@ def test_every_cell_gets_its_part_of_a_small_limit_over_time():
     means = Division(2, [0.5, 0.3, 0.1, 0.1]).run(200, [50] * 4)
 
     # Only the second lease moves, and each handover idles it for one step.
+    assert means == pytest.approx([1.0, 0.6, 0.2, 0.2], rel=0.15)
     assert means[0] == pytest.approx(1.0, rel=0.01)
     assert means[1:].sum() > 0.88
     assert means[1:] / means[1:].sum() == pytest.approx([0.6, 0.2, 0.2], rel=0.05)
