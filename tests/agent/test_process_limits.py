@@ -303,7 +303,7 @@ async def test_hung_and_slow_imports_share_one_process_with_leases(worker, tmp_p
         await pool.close()
 
 
-@pytest.mark.slow  # Its time slice of 0.2 s needs an idle core.
+@pytest.mark.slow
 async def test_hung_check_backs_off_after_it_has_delayed_a_lease(tmp_path, monkeypatch):
     monkeypatch.setattr("lomara.agent.site.pool._CHECK_TIME_SLICE_SECONDS", 0.2)
     monkeypatch.setattr("lomara.agent.site.pool._MAX_EXEMPT_CHECK_BYTES", 0)
@@ -317,9 +317,12 @@ async def test_hung_check_backs_off_after_it_has_delayed_a_lease(tmp_path, monke
     pool = TrainerPool(tmp_path)
     hung_check = asyncio.create_task(pool.find_load_error(hung))
     try:
-        await asyncio.sleep(0)
+        await wait_until(lambda: pool._checking)  # Otherwise the lease can precede the check.
+        (check_process,) = pool._checking
         process = await pool.acquire_process(working, 1, frozenset())
         await process.wait_until_loaded()
+        await wait_until(check_process._loading.done)  # The check sees its preemption in the lease.
+        await asyncio.sleep(0.01)
         process.request_count = 1  # A check never evicts a process before its first request.
         pool.release_process(process)
         await asyncio.sleep(0.3)
