@@ -196,9 +196,9 @@ async def test_lease_whose_upload_cannot_fit_is_released_early(worker, host):
 
 
 async def test_transfers_fall_back_to_the_home_worker(worker, host):
-    with socket.create_server(("127.0.0.1", 0)) as closed_server:
+    with socket.socket() as closed_server:
+        closed_server.bind(("127.0.0.1", 0))  # Keeps the port, and refuses connections.
         port = closed_server.getsockname()[1]
-        closed_server.shutdown(socket.SHUT_RD)  # Keeps the port, and refuses connections.
         await worker.send_grant("box:1", bulk_address=f"127.0.0.1:{port}")
         (await host.wait_for_work()).may_finish.set()
 
