@@ -2,7 +2,7 @@
 
 import itertools
 from collections.abc import Iterable
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
@@ -105,3 +105,32 @@ def test_four_of_five_restart_during_growth_with_a_disk_from_three_voters() -> N
     """With its own log, a could elect the absent b, as a majority of the first three voters."""
     groups = list_safe_groups(create_reports_during_growth(), create_nodes("abcde"))
     assert groups == [Group(("c", "d"), copies=(("a", 1),), source_name="c")]
+
+
+async def recover_during_growth(names: str) -> tuple[AsyncMock, Mock]:
+    """Return the supervisors of the survivors `names`, and the allocator of histories."""
+    reports = {name: create_reports_during_growth()[name] for name in names}
+    supervisors, allocate_number = AsyncMock(), Mock(return_value=100)
+    supervisors.prepare.return_value = reports
+    supervisors.get_statuses.return_value = {name: SupervisorStatus("voter") for name in names}
+    await ColdStart(supervisors, create_nodes("abcde"), names).recover(allocate_number)
+    return supervisors, allocate_number
+
+
+def list_starts(supervisors: AsyncMock) -> list[tuple[str, bool]]:
+    calls = [call.args for call in supervisors.start.await_args_list]
+    return [(node.name, request.as_sole_voter) for nodes, request, _ in calls for node in nodes]
+
+
+async def test_recovery_during_growth_resumes_the_highest_logs() -> None:
+    supervisors, allocate_number = await recover_during_growth("acde")
+    assert list_starts(supervisors) == [("c", False), ("d", False), ("a", False)]
+    node, request, _ = supervisors.copy_log.await_args.args
+    assert (node.name, request.source.name) == ("a", "c")
+    allocate_number.assert_not_called()
+
+
+async def test_recovery_of_a_minority_during_growth_starts_from_the_highest_log() -> None:
+    supervisors, allocate_number = await recover_during_growth("ad")
+    assert list_starts(supervisors) == [("d", True)]
+    allocate_number.assert_called_once()

@@ -128,7 +128,9 @@ def run_case(case: Case, directory: Path) -> RunRecord:
                 path.name: list(map(json.loads, path.read_text().splitlines()))
                 for path in marker_directory.glob("local-*")
             },
-            has_small_sums=any("min_sum_size" in x for x in case.gateway_policies.values()),
+            has_small_sums=any(
+                1 < policy.get("min_sum_size", 1) < 8 for policy in case.gateway_policies.values()
+            ),
             inline_upload_count=_count_inline_uploads(client),
             device_counts={int(path.suffix[1:]) for path in marker_directory.glob("devices.*")},
         )

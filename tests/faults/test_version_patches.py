@@ -21,8 +21,9 @@ TASKS = ("first", "second")
 SITES = ("north", "south")  # Each has one box, and the first a gateway.
 LAST_VERSION = 9
 SIZES = {"trunk": 400_000, "head": 20_000, "bias": 10, "frozen": 100_000}
-# A keyframe keeps the relative precision of a tensor with one sign, so these have both.
-MODEL = {x: np.random.default_rng(size).random(size, np.float32) - 0.5 for x, size in SIZES.items()}
+POSITIVE_MODEL = {
+    x: np.random.default_rng(size).random(size, np.float32) for x, size in SIZES.items()
+}
 # At 16 bits, an update's error is under 2 ** -13 of its largest power of two, which is at most 4.
 UPDATE_TOLERANCE = LAST_VERSION * 4 * 2**-13
 
@@ -57,8 +58,8 @@ def train_until(client, marker_directory, number):
     wait_until(lambda: all(client.get_version(x).number == number for x in TASKS), timeout=120)
 
 
-def assert_versions_follow_the_exact_model(client, task):
-    exact = {name: tensor.astype(np.float64) for name, tensor in MODEL.items()}
+def assert_versions_follow_the_exact_model(client, task, model):
+    exact = {name: tensor.astype(np.float64) for name, tensor in model.items()}
     for number in range(1, LAST_VERSION + 1):
         manifest = client.get_manifest(task, number)
         steps = manifest.rounding.steps if manifest.rounding else {}
@@ -78,14 +79,25 @@ def list_releases(box_directory):
     return [x for x in messages if x.get("type") == "release" and x["outcome"] == "uploaded"]
 
 
-@pytest.mark.parametrize("cell_count", [1, 2])
-def test_final_version_is_exact_and_boxes_download_patches(tmp_path, cell_count):
+# A keyframe leaves these tensors exact if they have one sign, so the first download is the model.
+@pytest.mark.parametrize(
+    ("cell_count", "offset", "max_keyframe_bytes"),
+    [
+        (1, -0.5, SIZES["trunk"]),
+        (2, -0.5, SIZES["trunk"]),
+        (1, 0, 4 * (SIZES["trunk"] + 2 * SIZES["head"]) + 1024),
+    ],
+)
+def test_final_version_is_exact_and_boxes_download_patches(
+    tmp_path, cell_count, offset, max_keyframe_bytes
+):
+    model = {name: tensor + offset for name, tensor in POSITIVE_MODEL.items()}
     for name in ("markers", "old", "new"):
         (tmp_path / name).mkdir()
     markers = tmp_path / "markers"
     cluster = LocalCluster.create(tmp_path / "cluster", cell_count=cell_count)
     with run_sites(cluster, tmp_path / "old", markers) as client:
-        client.submit_tasks([(create_spec(name), MODEL) for name in TASKS])
+        client.submit_tasks([(create_spec(name), model) for name in TASKS])
         train_until(client, markers, 2)
         cluster.kill_nodes([leader := client.get_status().leader])
         train_until(client, markers, 4)
@@ -98,13 +110,13 @@ def test_final_version_is_exact_and_boxes_download_patches(tmp_path, cell_count)
     with run_sites(restored, tmp_path / "new", markers) as client:
         train_until(client, markers, LAST_VERSION)
         for task in TASKS:
-            assert_versions_follow_the_exact_model(client, task)
+            assert_versions_follow_the_exact_model(client, task, model)
 
     for site in SITES:
         releases = list_releases(tmp_path / "old" / f"old-{site}")
         patched = [x["download_bytes"] for x in releases if x.get("patch_count")]
         # The merged job starts with a keyframe, and each group with a whole model.
-        assert releases[0]["download_bytes"] < 4 * SIZES["frozen"] + SIZES["trunk"]
+        assert releases[0]["download_bytes"] < 4 * SIZES["frozen"] + max_keyframe_bytes
         assert len(patched) == len(releases) - 3 >= 5
         assert max(patched) < 4 * (SIZES["trunk"] + 2 * SIZES["head"]) / 16
     assert "whole model" not in (tmp_path / "old/old-gateway/gateway.log").read_text()
