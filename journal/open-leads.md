@@ -47,7 +47,6 @@ The testers, all models, had no time for these. None was repeated with a control
 - If a large `min_sum_size` panel has other boxes for nearly every version, no step is measured, so `best` may stay at its first version and the task may not stop early.
 - An installed trainer's output is now written on the agent's event loop, so a stalled state disk could stop its heartbeats.
 - The fallback limit admits 100 boxes and 10 a second for each worker. If all gateways of 12,000 boxes fail, three workers need 390 s to admit them.
-- An action that a leader applied just before it lost its quorum commits up to 10 s later. The CLI gives up after 8 s with `no_quorum`, and only `docs/api.md` says that the action may still take effect.
 - Under another program's lasting queue, the link budget's least rate decays with the peak throughput, in a model to 20 kB/s. [Real runs](narrow-links.md#independent-tests) did not get there.
 - The seeded clusters' probes never return `RESPONSIVE` or `CLOSED`, so no seed covers the longer wait for a leader that answers.
 - A gateway keeps old send times and cached models after a restore. Its copies of held updates from memory are not counted in its spool's budget.

@@ -109,6 +109,27 @@ def test_outage_reports_the_most_specific_cause(coordinators: Coordinators) -> N
     assert raised.value.code == "no_quorum"
 
 
+OVERLOADED = create_reply(429, b'{"code": "overloaded", "message": "later"}')
+
+
+@pytest.mark.parametrize(
+    ("scripts", "is_outcome_unknown"),
+    [((NO_QUORUM,), True), ((close_connection, OVERLOADED), True), ((OVERLOADED,), False)],
+)
+def test_failed_action_says_whether_it_may_take_effect(
+    coordinators: Coordinators, scripts: tuple, is_outcome_unknown: bool
+) -> None:
+    client = coordinators.start(*scripts)
+
+    with pytest.raises(LomaraError) as action:
+        client.cancel_task("triage")
+    with pytest.raises(LomaraError) as read:
+        client.list_tasks()
+
+    assert ("may still take effect" in action.value.message) == is_outcome_unknown
+    assert "take effect" not in read.value.message
+
+
 def test_truncated_and_corrupt_downloads_fail_over(coordinators: Coordinators) -> None:
     client = coordinators.start(
         create_reply(200, MODEL[:-4], MODEL_HEADERS | {"Content-Length": str(len(MODEL))}),

@@ -37,6 +37,7 @@ _MAX_CLOCK_READ_SECONDS = 0.1  # A slower read is repeated once.
 _MAX_IDLE_CONNECTIONS = 20  # A backup has as many threads.
 _CHUNK_BYTES = 1 << 14
 _TIMEOUT_ERRORS = (TimeoutError, urllib3.exceptions.TimeoutError)  # The second is via a proxy.
+_UNDECIDED_CODES = ("no_quorum", "unavailable")  # The action may be in a log or on its way.
 _CLOSED_MESSAGE = "the connection was closed without a response"
 # asyncio's TLS servers send no alert when they refuse a client's certificate.
 _CLOSED_ADVICE = (
@@ -115,7 +116,7 @@ class Session:
                 "Content-Type": "application/octet-stream" if is_transfer else "application/json",
             }
         upload_key = headers.get(api.IDEMPOTENCY_HEADER, "")
-        is_searching = not self._has_answer
+        is_searching, is_outcome_unknown = not self._has_answer, False
         call_time = time.monotonic()
         deadline = call_time + self._retry_seconds
         while True:
@@ -145,9 +146,11 @@ class Session:
                 else:
                     self._preferred_index, self._has_answer = index, True
                     return result
+                if method != "GET" and not needs_start_time:  # The action itself was sent.
+                    is_outcome_unknown |= errors[self._addresses[index]].code in _UNDECIDED_CODES
             is_permanent = all(error.code == "unauthenticated" for error in errors.values())
             if is_permanent or not should_retry or time.monotonic() >= deadline:
-                raise _combine_errors(errors)
+                raise _combine_errors(errors, is_outcome_unknown)
             time.sleep(_RETRY_INTERVAL_SECONDS)
 
     def _should_wait(self, index: int, upload_key: str, stalled_seconds: float) -> bool:
@@ -276,10 +279,12 @@ def _convert_connection_error(error: urllib3.exceptions.HTTPError) -> LomaraErro
     return LomaraError("unavailable", getattr(cause, "strerror", None) or str(cause))
 
 
-def _combine_errors(errors: dict[str, LomaraError]) -> LomaraError:
+def _combine_errors(errors: dict[str, LomaraError], is_outcome_unknown: bool) -> LomaraError:
     """Report every coordinator's error, under the most specific code."""
     codes = [error.code for error in errors.values() if error.code != "unavailable"]
     details = "; ".join(f"{address}: {error.message}" for address, error in errors.items())
     advice = _CLOSED_ADVICE * all(error.message == _CLOSED_MESSAGE for error in errors.values())
+    if is_outcome_unknown:
+        advice += ". The action may still take effect, so check before you repeat it"
     message = f"no coordinator served the request ({details}){advice}"
     return LomaraError(codes[0] if codes else "unavailable", message)
