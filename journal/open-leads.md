@@ -21,9 +21,6 @@ The testers, all models, had no time for these. None was repeated with a control
 - Workers logged uvloop's "Fatal error on SSL protocol" three times during partitions, without another effect.
 - With 300,000 boxes, pausing 200 tasks at once delayed their versions by 48 s, and the quorum was [lost twice without a fault](full-size.md#the-second-attempt).
   `lomara bench drive` then seems to have taken the status without a leader for an idle fleet, and ended its drain early.
-- With 1,990 running tasks, 100 reads a second and five saturated cores, 20 of the 23 statuses that were answered named no leader, without an election. About 670 more were refused.
-  By reading, `Driver._follow` and `_watch_head` forget the leader after one read of etcd that takes over 1 s, and a status that is waiting for the leader falls back if any poll sees that. Slow statuses are therefore the likeliest to do so. The run did not record which coordinator answered, or whether reads failed.
-  On an idle cluster, pausing every etcd for 1.3 s in each 4.3 s had that effect: 51 of the followers' 372 statuses named no leader, none of the leader's 174 did, and the epoch stayed. Without the pauses, none of 767 did. Starving only a follower's coordinator gave 3 right answers and 3 timeouts.
 - After a zone's loss at full size, two rounds waited 60 s behind additions that waited for a peer, and each new leader repeated three finished aggregations ([the table](where-the-time-goes.md#what-the-tables-say)).
 - A real `national` run of 1,500 boxes on 8 cells missed the share for 34 of 200 tasks, on an overloaded machine.
 - A real elastic synchronous workload had a share of 0.85, against 0.89 in simulation.

@@ -141,3 +141,39 @@ def test_stalled_write_reports_a_lost_quorum_only_without_a_reachable_majority(
 
     expected_times = [] if has_quorum else [pytest.approx(3, abs=0.1)]
     assert run_virtually(list_report_times())[:1] == expected_times
+
+
+class CheckedEtcd(EtcdClient):
+    """Each endpoint is the name of its member's behaviour."""
+
+    def __init__(self, endpoints):
+        super().__init__(lambda: endpoints, ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT))
+
+    async def _send(self, endpoint, path, payload, response_type, timeout):
+        assert payload == b"{}"  # It proposes nothing.
+        await asyncio.sleep({"slow": 0.5, "silent": timeout}.get(endpoint, 0))
+        if endpoint != "slow":
+            raise EtcdError("etcdserver: no leader" if endpoint == "leaderless" else endpoint)
+        return TransactionResult(succeeded=True)
+
+
+@pytest.mark.parametrize(
+    ("members", "has_quorum", "expected_seconds"),
+    [
+        ("slow", True, 0.5),
+        ("slow slow silent", True, 0.5),
+        ("slow slow slow closed closed", True, 0.5),
+        ("leaderless silent silent", False, 0),
+        ("slow closed closed", False, 0),
+        ("slow slow closed closed", False, 0),
+        ("slow silent silent", False, 1),
+    ],
+)
+def test_check_of_the_members_ends_at_the_first_proof(
+    run_virtually, members, has_quorum, expected_seconds
+):
+    async def check_members():
+        result = await CheckedEtcd(members.split()).check_members(timeout=1.0)
+        return result, asyncio.get_running_loop().time()
+
+    assert run_virtually(check_members()) == (has_quorum, pytest.approx(expected_seconds))

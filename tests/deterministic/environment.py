@@ -156,6 +156,9 @@ class Log:
     async def read_snapshot_index(self):
         return self._store.snapshot[1]
 
+    async def check_members(self):
+        return self._machine.is_connected() and self._store.has_quorum
+
     async def read_head(self):
         store = self._store
         return await self._call(lambda: Head(store.epoch, store.leader, len(store.batches)))

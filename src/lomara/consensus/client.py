@@ -284,6 +284,34 @@ class EtcdClient:
         answers = await asyncio.gather(*requests, return_exceptions=True)
         return sum(not isinstance(answer, BaseException) for answer in answers)
 
+    async def check_members(self, timeout: float) -> bool:
+        """Return whether a majority answer that they have a leader, before one says it has none.
+
+        A member evaluates a transaction without operations locally, so it needs no commit.
+        """
+        endpoints, answer_count, failure_count = self._get_endpoints(), 0, 0
+        checks = [
+            asyncio.create_task(self.call(endpoint, "kv/txn", {}, TransactionResult, timeout))
+            for endpoint in endpoints
+        ]
+        try:
+            for check in asyncio.as_completed(checks):
+                try:
+                    await check
+                except EtcdError as error:
+                    failure_count += 1
+                    if _NO_LEADER_TEXT in str(error) or 2 * failure_count >= len(endpoints):
+                        break
+                else:
+                    answer_count += 1
+                    if 2 * answer_count > len(endpoints):
+                        return True
+            return False
+        finally:
+            for task in checks:
+                if not task.cancel():
+                    task.exception()  # Marks the error of a finished check as handled.
+
     async def compact_history(self, timeout: float) -> None:
         """Free deleted and replaced values. Raises no_quorum after timeout seconds."""
         # The latest revision stays: if it is a deletion, a member that crashes while it compacts

@@ -85,7 +85,7 @@ class LogTail(NamedTuple):
 class ReplicatedLog:
     """One replica's handle of the log of node_config.cell.
 
-    Every method but append raises no_quorum when etcd does not answer.
+    Every method but append and check_members raises no_quorum when etcd does not answer.
     """
 
     def __init__(self, node_config: NodeConfig) -> None:
@@ -186,6 +186,10 @@ class ReplicatedLog:
 
     async def read_head(self) -> Head:
         return decode_head(await self._client.get(self._keys.head, READ_TIMEOUT_SECONDS))
+
+    async def check_members(self) -> bool:
+        """Return whether etcd has a quorum, however slow its reads and writes are."""
+        return await self._client.check_members(READ_TIMEOUT_SECONDS)
 
     async def read_snapshot_index(self) -> int:
         stored = await self._client.get(self._keys.snapshot, READ_TIMEOUT_SECONDS)

@@ -64,7 +64,7 @@ async def serve_coordinator(node_directory: Path, cell: int = ROOT_CELL) -> None
     tasks = BackgroundTasks()
     tasks.start(follow_copy_count(driver, config))
     list_addresses = partial(_list_probe_addresses, config)
-    tasks.start(LINK_BUDGET.run(list_addresses, lambda: driver.leader is not None))
+    tasks.start(LINK_BUDGET.run(list_addresses, lambda: driver.has_confirmed_leader))
     tasks.start(prioritize_leader(driver, config))
     if cell == ROOT_CELL:
         app.router.add_get(CELL_LINK_PATH, partial(handle_cell_link, driver, config))

@@ -22,6 +22,7 @@ class MemoryLog:
         self._shared = shared
         self.is_partitioned = False
         self.is_paused = False  # Calls block, as those of a stopped process do.
+        self.has_slow_reads = False  # They time out, although the members have a quorum.
         # Pauses between an append and its acknowledgement.
         self.pause_predicate: Callable[[], bool] = lambda: False
 
@@ -45,8 +46,13 @@ class MemoryLog:
     async def read_snapshot_index(self) -> int:
         return 0
 
+    async def check_members(self) -> bool:
+        return not self.is_partitioned
+
     async def read(self, after_index: int) -> LogTail:
         tail = await self._get_tail()
+        if self.has_slow_reads:
+            raise LomaraError("no_quorum", "the read has timed out")
         return tail._replace(batches=tail.batches[after_index:])
 
     async def acquire(self, epoch: int, head_index: int) -> bool:

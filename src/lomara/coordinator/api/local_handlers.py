@@ -181,7 +181,7 @@ class LocalHandlers:
         """Call before each chunk. A replica without a leader may have missed a revocation."""
         await self.refuse_if_revoked(identity)
         deadline = time.monotonic() + DOWNLOAD_CONFIRMATION_SECONDS
-        while needs_leader or self._driver.leader is None:
+        while needs_leader or not self._driver.has_confirmed_leader:
             try:
                 return await self._confirm_access(identity)
             except LomaraError as error:
@@ -433,9 +433,12 @@ class LocalHandlers:
         if self._driver.is_leader:
             probe.role = "leader"
         else:
-            probe.role, probe.unlinked_nodes = "follower", tuple(self._driver.list_unlinked_nodes())
-            probe.unlinked_sites = tuple(self._driver.list_requesting_sites())
-            probe.is_lagging = self._driver.is_lagging
+            probe.role, probe.is_lagging = "follower", True
+            # While etcd is slow, workers and gateways ask every follower for a leader.
+            if self._driver.has_confirmed_leader:
+                probe.unlinked_nodes = tuple(self._driver.list_unlinked_nodes())
+                probe.unlinked_sites = tuple(self._driver.list_requesting_sites())
+                probe.is_lagging = self._driver.is_lagging
             probe.follower_report = self._driver.create_follower_report()
         return probe
 

@@ -31,7 +31,7 @@ class LinkRefusedError(LomaraError):
 
 def create_follower_response(driver: Driver) -> web.Response:
     headers = {FAILOVER_HEADER: "1"} if driver.is_failover_in_progress else {}
-    if driver.leader is None:
+    if not driver.has_confirmed_leader:  # Workers keep their boxes while etcd is slow too.
         headers[NO_LEADER_HEADER] = "1"
     # Peers probe many times a second, and a raised response would be a reference cycle.
     return web.Response(status=503, text="this coordinator does not lead", headers=headers)

@@ -50,7 +50,7 @@ async def handle_link(
     except LomaraError as error:
         raise web.HTTPUnauthorized(text=error.message) from error
     if identity.role == "gateway" and not driver.is_leader:
-        if driver.leader and not driver.is_failover_in_progress:
+        if driver.has_confirmed_leader and not driver.is_failover_in_progress:
             driver.standby.record_gateway_request(identity.scope, asyncio.get_running_loop().time())
         if driver.is_passive:
             return create_follower_response(driver)

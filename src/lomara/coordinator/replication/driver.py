@@ -12,6 +12,7 @@ from typing import TypeVar
 from lomara.config import ClusterConfig, NodeConfig
 from lomara.consensus.checksums import LogCorrupt
 from lomara.consensus.log import LeadershipLost, LogCompacted, LogTail, ReplicatedLog
+from lomara.coordinator.replication.known_leader import KnownLeader
 from lomara.coordinator.replication.leader_probe import (
     CoordinatorCheck,
     LeaderProbe,
@@ -91,7 +92,7 @@ class Driver:
         self._link_request_times: dict[str, float] = {}  # By node.
         self._gateway_request_times: dict[str, float] = {}  # Of all, by site.
         self.controller = self._create_controller()
-        self._leader: str | None = None
+        self._leader = KnownLeader(log)
         # Whether the state is committed, and has reached the log's head since it was loaded.
         self.is_current_follower = False
         self.is_lagging = True  # Its last read ended before the log's head.
@@ -107,7 +108,12 @@ class Driver:
     def leader(self) -> str | None:
         """None while there is no quorum."""
         term = self._term
-        return None if term and term.is_active and not term.is_serving else self._leader
+        return None if term and term.is_active and not term.is_serving else self._leader.name
+
+    @property
+    def has_confirmed_leader(self) -> bool:
+        """False also while etcd is only slow: the replica and the log may then stand still."""
+        return self.leader is not None and not self._leader.has_failed_read
 
     @property
     def is_leader(self) -> bool:
@@ -217,20 +223,23 @@ class Driver:
             finally:
                 self.is_current_follower, self.is_lagging = False, True
                 self._load_lock.close()
+                self._leader.cancel_check()
             self._record_head(epoch, self._config.name)
             logger.info("leading", extra={"epoch": epoch, "index": self._index})
             self._term = Term(
                 self._config, self._log, self.controller, self._snapshots, clock_origin
             )
             self._log.on_quorum_lost = self._term.record_quorum_loss
-            self._leader, self._failover_end_time = self._config.name, -math.inf
+            self._leader.set_name(self._config.name)
+            self._failover_end_time = -math.inf
             try:
                 await self._term.run(epoch, self._index)
             except LeadershipLost as error:
                 logger.warning("leadership lost: %s", error)
             if self._resignation_timer:
                 self._resignation_timer.cancel()
-            self._leader = self._term = self._resignation_timer = None
+            self._leader.set_name(None)
+            self._term = self._resignation_timer = None
             self._log.on_quorum_lost = lambda: None  # The term refers to the discarded state.
 
     def _must_replay(self) -> bool:
@@ -251,9 +260,11 @@ class Driver:
             except LogCorrupt:
                 raise
             except LomaraError:
-                self._leader, progress_time, self._failover_end_time = None, get_time(), -math.inf
+                self._leader.record_failed_read()
+                progress_time, self._failover_end_time = get_time(), -math.inf
             else:
-                self._leader = head.leader if head.leader not in ("", self._config.name) else None
+                has_leader = head.leader not in ("", self._config.name)
+                self._leader.set_name(head.leader if has_leader else None)
                 self._record_head(head.epoch, head.leader)
                 if position != (head.epoch, head.index):
                     position, progress_time = (head.epoch, head.index), get_time()
@@ -287,7 +298,8 @@ class Driver:
         self.standby.record_state(len(state.boxes), state.draining_nodes)
 
     async def _avoid_corrupt_member(self, error: Exception) -> None:
-        self._leader, self.is_current_follower, self._has_read_corrupt_log = None, False, True
+        self._leader.set_name(None)
+        self.is_current_follower, self._has_read_corrupt_log = False, True
         self._log.avoid_corrupt_member(str(error))
         await asyncio.sleep(CORRUPTION_RETRY_SECONDS)
 
@@ -298,7 +310,7 @@ class Driver:
             except LogCorrupt:
                 raise
             except LomaraError:
-                self._leader = None
+                self._leader.record_failed_read()
                 await asyncio.sleep(POLL_INTERVAL_SECONDS)
             else:
                 self.controller = self._create_controller()
@@ -331,7 +343,8 @@ class Driver:
             try:
                 tail = await self._log.read(self._index)
                 has_leader = tail.leader not in ("", self._config.name)
-                self._leader = tail.leader if has_leader and not self.upgrade.is_pending else None
+                is_usable = has_leader and not self.upgrade.is_pending
+                self._leader.set_name(tail.leader if is_usable else None)
                 if position != (tail.epoch, tail.head_index):
                     position, progress_time = (tail.epoch, tail.head_index), get_time()
                     self._probe.record_progress()
@@ -377,7 +390,8 @@ class Driver:
             except (LogCompacted, LogCorrupt, LaterFormatError):
                 raise
             except LomaraError:
-                self._leader, quorum_time, self._failover_end_time = None, get_time(), -math.inf
+                self._leader.record_failed_read()
+                quorum_time, self._failover_end_time = get_time(), -math.inf
                 self._probe.record_slow_read(has_failed=True)
             await asyncio.sleep(delay_seconds)
 
@@ -416,7 +430,7 @@ class Driver:
     def _apply_batch(self, batch: bytes) -> None:
         try:
             if is_earlier_format(batch) and (self.upgrade.is_pending or self._index == 0):
-                self._leader = None
+                self._leader.set_name(None)
                 self.upgrade.replay_batch(batch)
                 return
             commands = decode_batch(batch)
