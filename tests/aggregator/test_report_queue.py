@@ -127,6 +127,18 @@ async def test_counts_are_sent_compactly_and_exactly():
     assert worker.sizes[0] < 4200
 
 
+async def test_other_values_than_counts_are_sent_exactly():
+    worker = RecordingLink()
+    reports = [
+        create_evaluation(f"box{index}:1", values)
+        for index, values in enumerate([[], [1.0, 0.5], [-3.0, 2.0**32], [1e30], [-7.0, 1e-300]])
+    ]
+    for report in reports:
+        worker.send_report(report)
+
+    assert await worker.commit_frames() == reports
+
+
 async def test_box_with_too_many_unsent_bytes_is_refused_until_they_are_sent():
     worker = RecordingLink()
     for _ in range(128):  # One for each lease that a box can hold.
@@ -153,6 +165,34 @@ async def test_leaders_pause_delays_only_deferred_reports():
 
     assert await worker.commit_frames() == [release, evaluation]
     assert [frame.deferred_bytes // len(VALUES) for frame in worker.frames] == [0, 9]
+
+
+async def test_evaluations_keep_to_the_leaders_window_with_their_releases():
+    worker, reports = RecordingLink(), []
+    for index in range(10):
+        lease = f"box{index}:1"
+        reports += [create_evaluation(lease), link.BoxSent(Release(lease, "evaluated"))]
+    for report in reports:
+        worker.send_report(report)
+    for sequence in range(10):
+        worker._record_commit(link.OrderFrame("", 0.0, sequence, [], deferred_window_bytes=64))
+        await worker.send_available_frames()
+
+        assert [frame.reports for frame in worker.frames[sequence:]] == [
+            reports[2 * sequence : 2 * sequence + 2]
+        ]
+
+
+async def test_one_tenants_evaluations_do_not_delay_anothers():
+    worker = RecordingLink()
+    for index in range(100):
+        worker.record_evaluation_grant(f"box{index}:1", "other" if index >= 98 else "busy")
+        worker.send_report(create_evaluation(f"box{index}:1"))
+
+    leases = [report.message.lease for report in await worker.commit_frames()]
+
+    assert leases[:5] == ["box0:1", "box98:1", "box1:1", "box99:1", "box2:1"]
+    assert len(leases) == 100
 
 
 def create_join(box, connection):

@@ -13,13 +13,15 @@ from lomara.aggregator.link import LeaderLink
 from lomara.aggregator.report_queue import MAX_REPORTS_PER_FRAME
 from lomara.config import load_node_config
 from lomara.coordinator.links.acceptance import create_follower_response
-from lomara.coordinator.replication import driver
+from lomara.coordinator.replication import deferral_window, driver
 from lomara.coordinator.replication.join_window import MAX_COUNT
 from lomara.leadership.round_trips import RoundTripMonitor
+from lomara.protocol.box import Evaluation
 from lomara.protocol.link import (
     FAILOVER_HEADER,
     NO_LEADER_HEADER,
     BoxLeft,
+    BoxSent,
     SpoolChanged,
     WorkerInfo,
 )
@@ -112,6 +114,26 @@ async def test_report_overtakes_departures_beyond_the_leaders_window(worker, rep
 
     assert [x for frame in report_frames for x in frame.reports].index(expected) == 0
     assert max(len(frame.reports) for frame in report_frames) <= MAX_COUNT + 1
+
+
+async def test_busy_leader_takes_few_evaluations_at_once_and_awaits_the_rest(
+    api_cluster, worker, report_frames, monkeypatch
+):
+    """16.81. With these limits, any evaluation makes the leader busy."""
+    limits = {"PERIOD_SECONDS": 0, "MAX_CPU_FRACTION": -1, "MIN_DEFERRED_FRACTION": -1}
+    for name, value in limits.items():
+        monkeypatch.setattr(deferral_window, name, value)
+    expiry = api_cluster.drivers[api_cluster.leader].controller.expiry
+    monkeypatch.setattr(expiry, "record_pause", mock.Mock())
+    await wait_until(lambda: worker.link._deferred_window_bytes == deferral_window.MIN_WINDOW_BYTES)
+    for index in range(5):
+        arrays = {"scores": [0.5] * 100}
+        worker.link.send_report(BoxSent(Evaluation(f"box{index}:1", 1, {}, arrays=arrays)))
+
+    await wait_until(lambda: sum(len(x.reports) for x in report_frames) >= 5)
+
+    assert max(len(frame.reports) for frame in report_frames) == 1
+    assert expiry.record_pause.called
 
 
 async def test_worker_keeps_its_quorum_through_a_slow_failover(api_cluster, worker, monkeypatch):

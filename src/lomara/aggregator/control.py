@@ -260,6 +260,8 @@ class ControlService:
             connection = self._connections.get(lease.connection)
             if connection is None or connection.box != parse_lease_id(lease.lease)[0]:
                 continue
+            if not lease.train:
+                context.link.record_evaluation_grant(lease.lease, order.terms.tenants[0])
             address = addresses.get(lease.upload_worker, self._bulk_address)
             ticket = create_ticket(order.terms, lease, connection.site)
             grant = create_grant(context, order, lease, ticket, address, cluster_time)

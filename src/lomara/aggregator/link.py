@@ -17,6 +17,7 @@ from lomara.aggregator.report_queue import MAX_REPORTS_PER_FRAME, ReportQueue
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.link import (
     LINK_PATH,
+    MAX_DEFERRED_WINDOW_BYTES,
     Credits,
     LinkHello,
     Order,
@@ -44,8 +45,6 @@ MIN_FRAME_INTERVAL_SECONDS = 0.02
 MAX_UNCOMMITTED_FRAME_COUNT = 8
 # Past this many uncommitted reports, the worker admits no new box.
 MAX_BACKLOG_COUNT = 50_000
-# The deferred reports that are sent and not committed. Any other report waits behind them.
-MAX_UNCOMMITTED_DEFERRED_BYTES = 512 * 1024
 _URGENT_REPORT_TYPES = (SumStored, SumHeld, RoundAggregated, RoundPrepared)
 
 _encode = msgspec.msgpack.Encoder().encode
@@ -90,6 +89,7 @@ class LeaderLink(LinkDialer):
         self._uncommitted: deque[_SentFrame] = deque()
         self._pause_end_time = 0.0  # Monotonic. Until then, no deferred report is sent.
         self._join_window: int | None = None
+        self._deferred_window_bytes = MAX_DEFERRED_WINDOW_BYTES
         self._sequence = 0
         self._has_output = asyncio.Event()
         self._is_collecting = False
@@ -123,10 +123,13 @@ class LeaderLink(LinkDialer):
         """Raise `overloaded` unless the box may add an evaluation or a hello."""
         self._queue.check_space(box)
 
+    def record_evaluation_grant(self, lease: str, tenant: str) -> None:
+        self._queue.record_evaluation_grant(lease, tenant)
+
     def _get_deferred_budget(self) -> int:
         if time.monotonic() < self._pause_end_time:
             return 0
-        return MAX_UNCOMMITTED_DEFERRED_BYTES - sum(x.deferred_bytes for x in self._uncommitted)
+        return self._deferred_window_bytes - sum(x.deferred_bytes for x in self._uncommitted)
 
     def _get_join_budget(self) -> int:
         if self._join_window is None:
@@ -193,6 +196,7 @@ class LeaderLink(LinkDialer):
         self._frame_real_time = time.monotonic()
         self._pause_end_time = self._frame_real_time + frame.pause_seconds
         self._join_window = frame.join_window
+        self._deferred_window_bytes = frame.deferred_window_bytes
         self._record_frame()
         while self._uncommitted and self._uncommitted[0].sequence <= frame.committed_sequence:
             sent = self._uncommitted.popleft()

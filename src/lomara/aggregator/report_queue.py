@@ -1,7 +1,8 @@
 """The reports that wait for a frame. Evaluations and large hellos never delay other boxes' reports.
 
 Such a report is *deferred*, and so is every later one of its lease until it has been sent. A report
-of a box's connection keeps its order with all of that box's. The boxes take turns.
+of a box's connection keeps its order with all of that box's. The tenants take turns, and so
+do the boxes of each.
 
 Before that, joins and departures wait for the leader's window, with their boxes' later reports.
 """
@@ -13,8 +14,8 @@ import msgspec
 from msgspec.structs import replace
 
 from lomara.protocol import link
-from lomara.protocol.arrays import compact_arrays
-from lomara.protocol.box import Evaluation
+from lomara.protocol.array_conversion import compact_arrays
+from lomara.protocol.box import Evaluation, Release
 from lomara.protocol.errors import LomaraError
 
 # The leader applies a frame in one step. A frame exceeds each size by at most one report.
@@ -26,6 +27,7 @@ MAX_ORDINARY_HELLO_BYTES = 8 * 1024
 # One box's unsent reports. It fits an evaluation with arrays for each of MAX_HELD_COUNT leases.
 MAX_BOX_BYTES = 5 * 2**20
 MAX_QUEUED_BYTES = 256 * 2**20
+MAX_TENANT_RECORD_COUNT = 100_000  # Bounds those of leases whose boxes never report.
 
 _encode = msgspec.msgpack.Encoder().encode
 
@@ -36,6 +38,7 @@ class _Item(NamedTuple):
     is_bulk: bool
     lease: str = ""  # Empty if the report affects every lease of its source.
     connection: int | None = None  # Of a join or a departure.
+    tenant: str = ""  # Of an evaluation, if this worker has delivered its grant.
 
 
 class FrameContent(NamedTuple):
@@ -64,11 +67,18 @@ def _create_item(report: link.Report) -> _Item:
     return _Item(encoded, "", False)
 
 
+def _ends_evaluation(report: link.Report) -> bool:
+    return isinstance(report, link.BoxSent) and isinstance(report.message, Evaluation | Release)
+
+
 class ReportQueue:
     def __init__(self) -> None:
         self._waiting: OrderedDict[str, deque[_Item]] = OrderedDict()  # For the window, by box.
         self._items: deque[_Item] = deque()
-        self._deferred: OrderedDict[str, deque[_Item]] = OrderedDict()  # By source.
+        self._deferred: dict[str, deque[_Item]] = {}  # By source.
+        # Each source of _deferred, by the tenant of its first item.
+        self._turns: OrderedDict[str, deque[str]] = OrderedDict()
+        self._tenants: OrderedDict[str, str] = OrderedDict()  # By evaluation lease.
         self._deferred_counts: Counter[tuple[str, str]] = Counter()  # By source and lease.
         self._source_bytes: Counter[str] = Counter()
         self._total_bytes = 0
@@ -91,8 +101,15 @@ class ReportQueue:
             message = f"{self._total_bytes} bytes of messages are waiting for the leader"
             raise LomaraError("overloaded", message)
 
+    def record_evaluation_grant(self, lease: str, tenant: str) -> None:
+        self._tenants[lease] = tenant
+        if len(self._tenants) > MAX_TENANT_RECORD_COUNT:
+            self._tenants.popitem(last=False)
+
     def add_report(self, report: link.Report) -> None:
         item = _create_item(report)
+        if item.lease in self._tenants and _ends_evaluation(report):
+            item = item._replace(tenant=self._tenants.pop(item.lease))
         waiting = self._waiting.get(item.source)
         if (
             waiting
@@ -128,6 +145,8 @@ class ReportQueue:
         while self._items and len(reports) < MAX_REPORTS_PER_FRAME and size < FRAME_BYTES:
             item = self._items.popleft()
             if item.is_bulk or self._follows_deferred_item(item):
+                if item.source not in self._deferred:
+                    self._turns.setdefault(item.tenant, deque()).append(item.source)
                 self._deferred.setdefault(item.source, deque()).append(item)
                 self._deferred_counts[item.source, item.lease] += 1
             else:
@@ -135,13 +154,19 @@ class ReportQueue:
         size, max_size = 0, min(max_deferred_bytes, DEFERRED_FRAME_BYTES)
         max_count = len(reports) + MAX_DEFERRED_REPORTS_PER_FRAME
         while self._deferred and len(reports) < max_count and size < max_size:
-            source, items = self._deferred.popitem(last=False)
+            tenant, sources = self._turns.popitem(last=False)
+            items = self._deferred.pop(source := sources.popleft())
+            if sources:
+                self._turns[tenant] = sources
             size += self._take_deferred_item(items.popleft(), reports)
             # The release follows its evaluation at once, so that the box's slot is free.
-            while items and not items[0].is_bulk and len(reports) < max_count and size < max_size:
+            while items and not items[0].is_bulk and len(reports) < max_count:
+                if size >= DEFERRED_FRAME_BYTES:
+                    break
                 size += self._take_deferred_item(items.popleft(), reports)
             if items:
                 self._deferred[source] = items
+                self._turns.setdefault(items[0].tenant, deque()).append(source)
         return FrameContent(reports, size, join_count)
 
     def _follows_deferred_item(self, item: _Item) -> bool:

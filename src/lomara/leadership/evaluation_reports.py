@@ -6,7 +6,8 @@ from msgspec.structs import replace
 
 from lomara.core.leases.lifecycle import find_lease, get_lease_tasks
 from lomara.core.state import ClusterState
-from lomara.protocol.arrays import compact_arrays, select_declared_arrays
+from lomara.protocol.array_conversion import compact_arrays
+from lomara.protocol.arrays import select_declared_arrays
 from lomara.protocol.box import Evaluation
 from lomara.protocol.link import BoxSent, Report
 

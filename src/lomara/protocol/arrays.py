@@ -36,13 +36,3 @@ def select_declared_arrays(arrays: ArrayValues | None, shapes: Mapping[str, Shap
         for name, values in (arrays or {}).items()
         if name in shapes and len(values) == math.prod(shapes[name])
     }
-
-
-def compact_arrays(arrays: ArrayValues) -> ArrayValues:
-    """Turn arrays of counts into integers, which take 1 to 5 bytes in MessagePack instead of 9."""
-    compacted = dict(arrays)
-    for name, values in arrays.items():
-        counts: list[float] = list(map(int, values))
-        if counts == values and max(map(abs, counts), default=0) < 2**32:
-            compacted[name] = counts
-    return compacted

@@ -52,6 +52,8 @@ LINK_PATH = "/v1/internal/link"
 FAILOVER_HEADER = "Lomara-Failover"
 # In the refusal of a coordinator that knows no leader, as while it has no quorum.
 NO_LEADER_HEADER = "Lomara-No-Leader"
+# A worker's deferred reports that are sent and not committed. Any other report waits behind them.
+MAX_DEFERRED_WINDOW_BYTES = 512 * 1024
 # The part of a lease's duration for which a worker holds its update, so that others share its sum.
 HOLD_FRACTION = 0.2
 # Real seconds without progress after which a worker gives up on another, unless some are slow.
@@ -756,3 +758,4 @@ class OrderFrame(Record):
     is_committed: bool = True
     pause_seconds: float = 0.0  # Real seconds for which the worker sends no deferred report.
     join_window: int | None = None  # The most uncommitted BoxJoined and BoxLeft. None: no limit.
+    deferred_window_bytes: int = MAX_DEFERRED_WINDOW_BYTES

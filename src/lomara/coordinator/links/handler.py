@@ -142,10 +142,15 @@ async def _receive_frames(
         arrival_time = get_time()
         await term.wait_for_worker_capacity(name, len(message.data))
         check_peer()
+        wait_seconds, size = get_time() - arrival_time, len(message.data)
+        start_time = term.get_step_time()
         frame = _frame_decoder.decode(message.data)
-        term.join_window.record_frame(frame, get_time() - arrival_time)
-        term.deferred_bytes += min(max(0, frame.deferred_bytes), len(message.data))
+        term.join_window.record_frame(frame, wait_seconds)
+        deferred_bytes = min(max(0, frame.deferred_bytes), size)
+        term.deferred_bytes += deferred_bytes
         if rights:
             frame = rights.filter_frame(frame)
         receive = partial(Controller.receive, worker_name=name, session=session, frame=frame)
         term.submit(receive, wake=bool(frame.reports))
+        work_seconds = term.get_step_time() - start_time
+        term.deferral_window.record_frame(size, deferred_bytes, wait_seconds, work_seconds)

@@ -7,7 +7,7 @@ import msgspec
 from aiohttp import web
 
 from lomara.coordinator.links.sender import FrameSender
-from lomara.protocol.link import Hint, Order, OrderFrame
+from lomara.protocol.link import MAX_DEFERRED_WINDOW_BYTES, Hint, Order, OrderFrame
 from lomara.protocol.timing import TimingConfig
 
 _encoder = msgspec.msgpack.Encoder()
@@ -30,6 +30,7 @@ class WorkerLink(FrameSender):
         wall_time: float | None = None,
         pause_seconds: float = 0.0,
         join_window: int | None = None,
+        deferred_window_bytes: int = MAX_DEFERRED_WINDOW_BYTES,
     ) -> None:
         """Call after every commit. Orders within `interval` of a frame wait for a later call."""
         self.add_orders(orders)
@@ -43,6 +44,7 @@ class WorkerLink(FrameSender):
                 self.session, cluster_time, committed_sequence, self._orders, wall_time, interval
             )
             frame.pause_seconds, frame.join_window = pause_seconds, join_window
+            frame.deferred_window_bytes = deferred_window_bytes
             self.send_frame(_encoder.encode(frame))
             self._orders = []
 

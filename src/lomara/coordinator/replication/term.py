@@ -19,6 +19,7 @@ from lomara.coordinator.links.sender import FrameSender
 from lomara.coordinator.links.workers import WorkerLink
 from lomara.coordinator.replication.admission import AdmissionQueue, Flow, Priority
 from lomara.coordinator.replication.deferral_pacing import DeferralPacer
+from lomara.coordinator.replication.deferral_window import DeferralWindow
 from lomara.coordinator.replication.join_window import JoinWindow
 from lomara.coordinator.replication.snapshots import SnapshotWriter
 from lomara.coordinator.replication.write_priority import WritePriority
@@ -87,6 +88,7 @@ class Term:
         self._admission = AdmissionQueue()
         self._batch_read_seconds = 0.0
         self._deferral_pacer = DeferralPacer()
+        self.deferral_window = DeferralWindow(asyncio.get_running_loop().time(), time.thread_time())
         self.join_window = JoinWindow()
         self.deferred_bytes = 0  # The sum of ReportFrame.deferred_bytes in the open batch.
         self._batch_bytes = 0  # Of the frames and requests that the open batch has admitted.
@@ -242,6 +244,10 @@ class Term:
         """Return the exact time, which the state's time follows in steps."""
         real_time = asyncio.get_running_loop().time()
         return self._time_offset + self._controller.state.clock.to_cluster_seconds(real_time)
+
+    def get_step_time(self) -> float:
+        """Return real seconds. Unlike the event loop's clock, this one advances within a step."""
+        return time.perf_counter()
 
     def _advance_time(self) -> None:
         state, now = self._controller.state, self.get_cluster_time()
@@ -431,13 +437,14 @@ class Term:
         pause_seconds = self._deferral_pacer.record_append(
             start_time, get_time(), deferred_bytes, len(batch)
         )
-        if pause_seconds:
+        self.deferral_window.finish_batch(get_time(), time.thread_time())
+        if pause_seconds or (deferred_bytes and self.deferral_window.is_reduced):
             controller.expiry.record_pause(pause_seconds)
         interval = FRAME_INTERVAL_TOLERANCE * frame_interval
-        window = self.join_window.finish_batch(len(deliveries))
+        windows = self.join_window.finish_batch(len(deliveries)), self.deferral_window.byte_count
         for link, sequence, link_orders in deliveries:
             link.send_orders(
-                batch_time, sequence, link_orders, interval, wall_time, pause_seconds, window
+                batch_time, sequence, link_orders, interval, wall_time, pause_seconds, *windows
             )
         for cell_link, frame in cell_frames:
             cell_link.send_frame(frame)

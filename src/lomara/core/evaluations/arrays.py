@@ -7,6 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from lomara.core.evaluations.state import ArraySum
+from lomara.protocol.array_conversion import convert_to_array
 from lomara.protocol.arrays import select_declared_arrays
 from lomara.protocol.box import Evaluation
 from lomara.protocol.tasks import TaskSpec
@@ -37,7 +38,7 @@ def create_sums(spec: TaskSpec, evaluations: Sequence[Evaluation]) -> dict[str, 
                 for x in evaluations
                 if name in (x.arrays or ())
             ]
-            sums[name] = _create_sum(np.array(values, np.float64), len(counts), sum(counts))
+            sums[name] = _create_sum(convert_to_array(values), len(counts), sum(counts))
     return sums
 
 
