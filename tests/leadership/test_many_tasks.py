@@ -1,6 +1,7 @@
 """The lines of Python that a leader executes, with many ended or idle tasks (16.81)."""
 
 import math
+from collections import Counter
 
 import pytest
 from msgspec.structs import replace
@@ -12,8 +13,10 @@ from lomara.core.leases.lifecycle import count_running_leases
 from lomara.core.tasks import count_limits
 from lomara.leadership.share_estimation import forecast_outlook
 from lomara.protocol import link
+from lomara.protocol.box import Capacity, Hello
 from lomara.protocol.tasks import ModelInfo
 from lomara.protocol.values import Blob, create_blob_id
+from lomara.scheduling import lag
 
 SMALL_COUNT, LARGE_COUNT = 10, 400
 
@@ -88,6 +91,30 @@ def test_aggregation_result_executes_no_line_for_another_task():
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="16.81")
 def test_plan_executes_few_lines_for_a_task_without_boxes():
     assert count_added_lines(STEPS["plan"], has_ended=False) < 100
+
+
+def test_refresh_of_many_tasks_updates_each_at_the_pace_of_its_leases(monkeypatch):
+    leader, counts = create_leader(LARGE_COUNT, has_ended=False), Counter()
+    submit_task(leader, "long", train_seconds=40)
+    submit_task(leader, "synchronous", train_seconds=40, max_staleness=0)
+    run_leader(leader, 10)  # Past the solution and the sample, which update every task.
+    monkeypatch.setattr(lag, "update_lag", lambda job, *_: counts.update([job.job.name]))
+
+    run_leader(leader, 5)
+
+    assert counts == {"task": 5, "synchronous": 5, "long": 1}
+
+
+def test_first_box_of_one_of_many_tasks_gets_a_lease():
+    leader = create_leader(LARGE_COUNT, has_ended=False)
+    submit_task(leader, "rare", dataset="rare", train_seconds=40)
+    run_leader(leader, 3)
+    capacity = Capacity(1, 4.0, 20.0, 50.0, ("rare",), ("trainer",))
+
+    leader.report("c", link.BoxJoined(2, Hello(1, "new", "site", capacity, [], [])))
+    run_leader(leader, 0.5)
+
+    assert list(leader.controller.state.jobs["rare"].leases) == ["new"]
 
 
 def test_resumed_jobs_keep_their_order():

@@ -21,6 +21,7 @@ from lomara.scheduling.observer import SchedulingObserver
 from lomara.scheduling.overruns import record_overdue_training
 from lomara.scheduling.planner import list_claims
 from lomara.scheduling.preferences import Preferences
+from lomara.scheduling.refresh_schedule import RefreshSchedule
 from lomara.scheduling.scan_timer import ScanTimer
 from lomara.scheduling.training_time import SavedTrainingTime
 from lomara.scheduling.understatement import update_yielding
@@ -67,6 +68,7 @@ class Scheduler(SchedulingObserver):
         self._limited_job_names: list[str] = []  # Of the last set_lease_limits.
         self._max_substitute_bytes = 0  # Of the box that is being visited.
         self._refresh_time = self._next_sample_time = state.time
+        self._refresh_schedule = RefreshSchedule([], REFRESH_SECONDS)
         self._refreshed_change_count = 0
         self._exposure_seconds = 0.0  # Recent slot-seconds, in which _vanished_slot_count vanished.
         self.has_pending_work = False  # plan() stopped at a bound on its time: call it again.
@@ -222,22 +224,27 @@ class Scheduler(SchedulingObserver):
         planner, jobs = self.planner, self.fleet.jobs
         elapsed, self._refresh_time = now - self._refresh_time, now
         self._refreshed_change_count = self.fleet.change_count
-        for job, scale in zip(jobs, planner.get_scales().tolist(), strict=True):
+        due_jobs, scales = jobs, planner.get_scales().tolist()
+        if (is_sample_due := now >= self._next_sample_time) or planner.has_changes:
+            self._refresh_schedule = RefreshSchedule(jobs, REFRESH_SECONDS)
+        else:
+            jobs, due_jobs = self._refresh_schedule.select_jobs(self.fleet.offering_counts)
+        for job in jobs:
             if (quota := job.job.quota) and quota.slot_count is not None:
                 slot_count = quota.scale_slot_count(float(self.fleet.offering_counts[job.index]))
                 job.update_can_publish()
             else:
                 slot_count = sum(planner.slot_counts[name] for name in job.job.tasks)
-                slot_count *= 1 if job.job.spec.max_leases else scale
+                slot_count *= 1 if job.job.spec.max_leases else scales[job.index]
             job.set_entitlement(slot_count * job.is_pending, now)
             self._exposure_seconds += elapsed * job.ledger.slot_count
-        if is_sample_due := now >= self._next_sample_time:
+        if is_sample_due:
             self._record_samples(now)
         is_plan_due = (is_sample_due or planner.has_changes) and jobs and planner.capacity.any()
         if is_plan_due:
             claims = list_claims(self.state, [job.job.tasks for job in jobs])
             lag.apply_drf(jobs, claims, planner.capacity)
-        for job in jobs:
+        for job in due_jobs:
             job.update_times(self.state)
             record_overdue_training(job, self.fleet.boxes, now)
             if is_plan_due or job.can_publish:
@@ -246,17 +253,17 @@ class Scheduler(SchedulingObserver):
                     < job.supply.box_count
                     < job.own_min_updates - self.fleet.count_offline_boxes(job)
                 )
-        update_contention(jobs, planner.capacity[0])
+        update_contention(due_jobs, planner.capacity[0])
         update_yielding(jobs, now)
-        lag.update_peer_waits(jobs, now)
-        for job in jobs:
+        lag.update_peer_waits(due_jobs, now)
+        for job in due_jobs:
             lag.update_lag(job, elapsed, now)
             lag.update_limits(job, now)
             self._dispatcher.update_job(job, now)
         if is_plan_due:
             self._dispatcher.preferences = Preferences(jobs)
         self._dispatcher.upcoming_jobs = list_upcoming_jobs(jobs, now)
-        self._dispatcher.last_start_jobs = list_last_start_jobs(jobs, now)
+        self._dispatcher.last_start_jobs = list_last_start_jobs(due_jobs, now)
         self._queue.last_start_jobs = self._dispatcher.last_start_jobs
         self.successors.refresh(jobs, now)
         planner.has_changes, self._are_delays_due = False, True
