@@ -1,6 +1,7 @@
 """Selects which of many jobs a refresh updates. See journal/active-jobs.md."""
 
 from collections.abc import Sequence
+from itertools import compress
 
 import numpy as np
 
@@ -37,5 +38,4 @@ class RefreshSchedule:
         self._phases += 1
         is_offered = offering_counts > 0
         is_due = is_offered & (self._phases % self._periods == 0)
-        offered, due = ([self._jobs[i] for i in np.flatnonzero(x)] for x in (is_offered, is_due))
-        return offered, due
+        return list(compress(self._jobs, is_offered)), list(compress(self._jobs, is_due))
