@@ -34,4 +34,4 @@ and "Proof" that the journal shows two cases that no rule can tell apart, or a b
 | 7.325 | A restore is refused after a downgrade | `deployment/test_restore_sequences.py::test_restore_accepts_current_records_after_a_downgrade` | Yes |
 | 7.390 | A task whose leases cannot finish publishes only in overdue rounds | `scheduling/test_understated_training.py::test_understated_task_yields_to_a_task_that_needs_every_box` | For its neighbour's share |
 | 10.13 | A positional trainer swaps tensors of equal shapes | `agent/test_returned_arrays.py::test_exchanged_copies_need_a_declared_order` | Yes, and proof |
-| 16.78 | With `min_sum_size`, a change of the evaluators can hide the best version | `core/test_pool_chain.py::test_best_version_is_found_while_an_easy_box_is_away` | On paper |
+| 16.78 | With `min_sum_size` and a change of the evaluators, `best` is an estimate; its alternatives are retained | `core/test_incomparable_versions.py::test_best_version_is_found_if_the_model_diverges_exactly_during_an_outage` | Yes, and proof |

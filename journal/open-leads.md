@@ -41,7 +41,6 @@ The testers, all models, had no time for these. None was repeated with a control
 
 ## From reading
 
-- If a large `min_sum_size` panel has other boxes for nearly every version, no step is measured, so `best` may stay at its first version and the task may not stop early.
 - An installed trainer's output is now written on the agent's event loop, so a stalled state disk could stop its heartbeats.
 - The fallback limit admits 100 boxes and 10 a second for each worker. If all gateways of 12,000 boxes fail, three workers need 390 s to admit them.
 - Under another program's lasting queue, the link budget's least rate decays with the peak throughput, in a model to 20 kB/s. [Real runs](narrow-links.md#independent-tests) did not get there.

@@ -32,6 +32,7 @@ def test_versions_are_undecided_until_they_are_evaluated():
 def test_pull_of_a_provisional_best_version_warns(caplog, version, numbers, is_expected):
     client = Mock()
     client._get_root_task.return_value.undecided_versions = numbers
+    client._get_root_task.return_value.list_ranking_warnings.return_value = []
     Client.pull_model(client, "task", version)
 
     assert ("versions [2, 3] may be better" in caplog.text) == is_expected

@@ -10,6 +10,7 @@ from support.scenario import FAMILY, Scenario
 
 from lomara.core import commands
 from lomara.core.evaluations.pending import list_undecided_numbers
+from lomara.core.evaluations.ranking import list_incomparable_numbers
 from lomara.core.evaluations.record import MAX_AWAITED_VERSION_COUNT
 from lomara.core.tasks import retention
 from lomara.protocol import link
@@ -156,11 +157,9 @@ def test_no_two_means_of_a_version_share_a_box(boxes):
     pairs = [(mean.version, x.lease[0]) for mean in site.released_means for x in mean.evaluations]
     assert len(pairs) == len(set(pairs))
     # Without two other boxes, the means of the two versions have different boxes (16.65).
-    outcome = (
-        retention.find_best_version(site.task).number,
-        site.task.evaluation_record.skipped_numbers,
-    )
+    outcome = retention.find_best_version(site.task).number, list_incomparable_numbers(site.task)
     assert outcome == ((1, []) if boxes == "abcd" else (0, [1]))
+    assert site.task.evaluation_record.skipped_numbers == []
     assert list_undecided_numbers(site.state, site.task) == []
 
 

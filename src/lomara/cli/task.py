@@ -145,7 +145,7 @@ def _describe_task(task: TaskDetail) -> dict[str, object]:
         **({"not finite": counts} if (counts := task.latest.non_finite_counts) else {}),
         **({} if task.best_version is None else {"best version": task.best_version}),
         **({"may be better": task.undecided_versions} if task.undecided_versions else {}),
-        **({"not compared": task.describe_skipped_versions()} if task.skipped_versions else {}),
+        **({"not compared": "; ".join(x)} if (x := task.list_ranking_warnings()) else {}),
         **({"panel": task.panel_site_counts} if task.panel_site_counts else {}),
         **_describe_privacy(task),
         **_describe_rate(task),

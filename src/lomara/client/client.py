@@ -335,8 +335,8 @@ class Client:
                     f"is {detail.panel_site_counts}, and its errors are {detail.error_counts}"
                 )
             time.sleep(poll_seconds)
-        if detail.skipped_versions:
-            on_warning(f"{task}: {detail.describe_skipped_versions()}")
+        for warning in detail.list_ranking_warnings():
+            on_warning(f"{task}: {warning}")
         return detail
 
     def list_recent_versions(self, since_time: float | None = None) -> api.VersionList:
@@ -454,8 +454,8 @@ def _warn_about_best_version(task: str, detail: api.TaskDetail) -> None:
         logger.warning(
             "warning: %s: versions %s may be better, and still lack evaluations", task, numbers
         )
-    if detail.skipped_versions:
-        logger.warning("warning: %s: %s", task, detail.describe_skipped_versions())
+    for warning in detail.list_ranking_warnings():
+        logger.warning("warning: %s: %s", task, warning)
 
 
 def _list_warnings(detail: api.TaskDetail) -> Iterator[tuple[str | int, str]]:

@@ -536,30 +536,32 @@ class Ranking(Struct, frozen=True):
         return bool(mean.weight or mean.non_finite_count)
 
 
-class PoolChain(Record):
-    """How the last decided version relates to the best one: see evaluations/pool_chain.py."""
+class PoolOffset(Record):
+    """How much worse a box's or a revision's values are than the version's score."""
 
-    results: dict[str, BoxResult]
-    # Two estimates of how much worse its mean is.
-    low_gap: float
-    high_gap: float
-    # The least low_gap since the last change, and its version.
-    min_gap: float
-    min_number: int
+    value: float
+    variance: float
 
 
-class PoolReference(Record):
-    """An earlier best version, whose mean had other boxes or settings than the present one's."""
+class PoolEstimate(Struct):
+    """Orders the versions whose means are not comparable: see evaluations/pool_offsets.py."""
 
-    results: dict[str, BoxResult]
-    gap: float  # How much worse its mean is, by the low estimate of each change since.
+    # The last version that it includes, its mean, and each offset's coefficient in that.
+    number: int
+    mean: float
+    coefficients: dict[str, float]
+    offsets: dict[str, PoolOffset]
+    improvement: float = 0.0  # Of the score, since the first version.
+    base_improvement: float | None = None  # That before a divergence, until it is reached again.
 
 
-class Standing(Record):
+class Standing(Struct):
     ranking: Ranking
     best_number: int | None  # Of the decided versions.
-    chain: PoolChain | None = None
-    references: tuple[PoolReference, ...] = ()  # The oldest first.
+    # Those that no version has beaten, and that cannot be compared with the best. In order.
+    incomparable_numbers: tuple[int, ...] = ()
+    improvement_number: int = -1  # The last pooled version that became the best or beat another.
+    estimate: PoolEstimate | None = None
 
 
 class EvaluationRecord(Struct):

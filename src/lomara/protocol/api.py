@@ -412,6 +412,8 @@ class TaskDetail(TaskSummary):
     is_evaluating: bool = False  # Some version is owed a result.
     undecided_versions: list[int] = []  # Retained, because they may yet prove better.
     skipped_versions: list[int] = []  # The latest 1,000 that were not compared with the best.
+    # Retained and possibly better, but their min_sum_size means have other boxes or settings.
+    incomparable_versions: list[int] = []
     panel_site_counts: dict[str, int] = {}  # The boxes that evaluate its versions, by site.
     privacy: PrivacyStatus | None = None
     splits: list[Split] = []
@@ -425,6 +427,20 @@ class TaskDetail(TaskSummary):
             f"{len(numbers)} versions, such as {numbers[-10:]}, were not compared with the best "
             "one, because their evaluations did not arrive in time or were not comparable"
         )
+
+    def describe_incomparable_versions(self) -> str:
+        return (
+            f"versions {self.incomparable_versions} are retained and may be better than version "
+            f"{self.best_version}, which is an estimate: their min_sum_size means have other boxes "
+            "or settings"
+        )
+
+    def list_ranking_warnings(self) -> list[str]:
+        """Return why `best` may be wrong even after every evaluation has arrived."""
+        warnings = [self.describe_skipped_versions()] if self.skipped_versions else []
+        if self.incomparable_versions:
+            warnings.append(self.describe_incomparable_versions())
+        return warnings
 
 
 class TaskQuery(Struct):

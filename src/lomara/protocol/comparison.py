@@ -130,4 +130,6 @@ def list_comparison_warnings(
             warnings.append("the tasks are evaluated by different sites or numbers of boxes")
     if names := [x.name for x in results if x.undecided_versions and version == "best"]:
         warnings.append(f"evaluations may yet change the best version of {', '.join(names)}")
+    if names := [x.name for x in results if x.incomparable_versions and version == "best"]:
+        warnings.append(f"the best version of {', '.join(names)} is an estimate; see its status")
     return warnings

@@ -70,6 +70,7 @@ class TaskResult(Struct, kw_only=True):
     # By the numbers of `latest` and `best`: how many boxes of each site are in its means.
     site_counts: dict[int, dict[str, int]] = {}
     has_mixed_settings: bool = False  # It only evaluates, and has results of several revisions.
+    incomparable_versions: list[int] = []
 
 
 class TaskResultList(Struct):

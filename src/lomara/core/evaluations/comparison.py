@@ -81,7 +81,7 @@ def compare_evaluations(first: Version, second: Version, ranking: Ranking) -> Di
     """Compare on the paired boxes, or else on the common ones, or else by the means.
 
     A site with min_sum_size evaluates no version twice, so some versions can never be paired.
-    The score is then no evidence: see pool_chain.py.
+    The score is then no evidence: see ranking.py.
     """
     results, others, metric = first.results, second.results, ranking.metric
     names = list_paired_names(results, others, metric) or list_common_names(results, others, metric)

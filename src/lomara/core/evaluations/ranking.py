@@ -3,9 +3,14 @@
 Comparisons on common boxes can form cycles, so a ranking of the retained versions could change
 when a model is deleted. Each version is therefore compared once with the best of the decided ones,
 when record.py finds that neither is owed a result.
+
+A site with min_sum_size evaluates no version twice, so versions whose means have other boxes or
+settings can be *incomparable*. Each of those keeps its model until a comparable version beats it,
+and pool_offsets.py estimates which of them is the best.
 """
 
 from collections.abc import Iterable
+from itertools import chain
 
 from lomara.core.evaluations.comparison import (
     NO_DIFFERENCE,
@@ -15,11 +20,18 @@ from lomara.core.evaluations.comparison import (
     has_only_means,
     list_paired_names,
 )
-from lomara.core.evaluations.pool_chain import extend_chain, has_lost, has_pool, rebase_references
-from lomara.core.state import Ranking, Standing, Task, Version
+from lomara.core.evaluations.pool_offsets import (
+    compute_score,
+    has_pool,
+    prune_offsets,
+    update_estimate,
+)
+from lomara.core.state import PoolEstimate, Ranking, Standing, Task, Version
 from lomara.protocol.tasks import TaskSpec
 
 MAX_RANKING_COUNT = 10
+# Of one ranking. Each keeps its model.
+MAX_INCOMPARABLE_VERSION_COUNT = 5
 
 
 def get_ranking(spec: TaskSpec) -> Ranking | None:
@@ -44,11 +56,21 @@ def is_ranked(version: Version, ranking: Ranking) -> bool:
     return version.model_id is not None and ranking.get_mean(version).weight > 0
 
 
+def find_standing(task: Task) -> Standing | None:
+    """Return the standing of the present ranking."""
+    record = task.evaluation_record
+    return next((x for x in record.standings if x.ranking == record.ranking), None)
+
+
 def find_decided_best(task: Task) -> Version | None:
     """Return the best of the decided versions by the present ranking."""
-    record = task.evaluation_record
-    number = next((x.best_number for x in record.standings if x.ranking == record.ranking), None)
+    number = standing.best_number if (standing := find_standing(task)) else None
     return None if number is None else task.find_version(number)
+
+
+def list_incomparable_numbers(task: Task) -> list[int]:
+    """Return the retained versions that may be better, but that no result can decide."""
+    return list(standing.incomparable_numbers) if (standing := find_standing(task)) else []
 
 
 def count_pairs(first: Version, second: Version, ranking: Ranking) -> int:
@@ -78,33 +100,64 @@ def _are_comparable(first: Version, second: Version, ranking: Ranking) -> bool:
     return 2 * count_pairs(first, second, ranking) > max_count
 
 
-def update_standing(task: Task, standing: Standing, version: Version) -> bool:
-    """Compare a version that has just been decided with the best one.
+def update_standing(task: Task, standing: Standing, version: Version) -> list[int]:
+    """Compare a version that has just been decided with those that no version has beaten.
 
-    Return False if it stays unknown which is better.
+    Return the numbers of the versions that MAX_INCOMPARABLE_VERSION_COUNT forces out.
     """
     ranking, number = standing.ranking, standing.best_number
     if not is_ranked(version, ranking) or version.number == number:
-        return True
+        return []
     best = None if number is None else task.find_version(number)
     # No box evaluates the best version of another ranking again.
     is_present = ranking == task.evaluation_record.ranking
-    is_winner, is_known, chain = True, True, None
-    if best is not None:
-        is_winner = is_present or _are_comparable(version, best, ranking)
-        is_winner = is_winner and is_better(task, version, best, ranking)
-    if best and is_present and ranking.uses_evaluation and has_pool(version) and has_pool(best):
-        chain = standing.chain = extend_chain(standing, version, best)
-        if not (
-            count_pairs(version, best, ranking)
-            or compare_evaluations(version, best, ranking).non_finite_count
-        ):
-            is_winner, plateau_count = chain.high_gap < 0, task.spec.early_stopping_versions or 1
-            is_known = is_winner or has_lost(chain, version.number, plateau_count)
-    if is_winner:
-        standing.references = rebase_references(standing, chain, best) if chain and best else ()
-        standing.best_number, standing.chain = version.number, None
-    return is_known
+    if is_present and ranking.uses_evaluation and (standing.estimate or has_pool(version)):
+        if best and not standing.estimate:
+            standing.estimate = update_estimate(None, best, ranking)
+        standing.estimate = update_estimate(standing.estimate, version, ranking)
+        return _update_pooled_standing(task, standing, standing.estimate, version)
+    if best is None or (
+        (is_present or _are_comparable(version, best, ranking))
+        and is_better(task, version, best, ranking)
+    ):
+        standing.best_number = version.number
+    return []
+
+
+def _is_decidable(first: Version, second: Version, ranking: Ranking) -> bool:
+    """Whether is_better has evidence, when either version may have a min_sum_size mean."""
+    if not (has_pool(first) or has_pool(second)) or count_pairs(first, second, ranking):
+        return True
+    results = chain(first.results.values(), second.results.values())
+    is_finite = all(ranking.metric in result.scalars for result in results)
+    return not is_finite and compare_evaluations(first, second, ranking).non_finite_count != 0
+
+
+def _update_pooled_standing(
+    task: Task, standing: Standing, estimate: PoolEstimate, version: Version
+) -> list[int]:
+    ranking, numbers = standing.ranking, (standing.best_number, *standing.incomparable_numbers)
+    found = (task.find_version(x) for x in numbers if x is not None and x != version.number)
+    unbeaten, has_won, has_lost = [], False, False
+    for rival in filter(None, found):
+        if not _is_decidable(version, rival, ranking):
+            unbeaten.append(rival)
+        elif is_better(task, version, rival, ranking):
+            has_won = True
+        else:
+            unbeaten.append(rival)
+            has_lost = True
+    if not has_lost:
+        unbeaten.append(version)
+    if len(unbeaten) > 1:
+        unbeaten.sort(key=lambda x: (compute_score(estimate, x, ranking), x.number))
+    kept = unbeaten[: 1 + MAX_INCOMPARABLE_VERSION_COUNT]
+    standing.best_number = kept[0].number
+    standing.incomparable_numbers = tuple(sorted(x.number for x in kept[1:]))
+    if kept[0] is version or (has_won and not has_lost):
+        standing.improvement_number = max(standing.improvement_number, version.number)
+    prune_offsets(estimate, kept)
+    return [x.number for x in unbeaten[len(kept) :]]
 
 
 def select_group_winners(
@@ -121,6 +174,19 @@ def select_group_winners(
         else:
             winners.append(version)
     return winners
+
+
+def select_pool_winners(versions: Iterable[Version], ranking: Ranking) -> set[int]:
+    """Return the best of each group of pooled versions with equal boxes and settings.
+
+    Unlike select_group_winners, it reads each result once.
+    """
+    winners: dict[frozenset[tuple[str, int]], Version] = {}
+    for version in (x for x in versions if is_ranked(x, ranking) and has_pool(x)):
+        key = frozenset((name, result.revision) for name, result in version.results.items())
+        if key not in winners or compare_means(version, winners[key], ranking) < NO_DIFFERENCE:
+            winners[key] = version
+    return {version.number for version in winners.values()}
 
 
 def select_provisional_best(task: Task, undecided: list[Version]) -> Version | None:

@@ -10,6 +10,7 @@ from collections.abc import Collection
 
 from lomara.core.context import Context
 from lomara.core.evaluations.comparison import is_empty_result
+from lomara.core.evaluations.pool_offsets import has_pool, update_estimate
 from lomara.core.evaluations.ranking import (
     count_pairs,
     find_decided_best,
@@ -19,11 +20,12 @@ from lomara.core.evaluations.ranking import (
     is_ranked,
     list_rankings,
     select_group_winners,
+    select_pool_winners,
     select_provisional_best,
     update_standing,
 )
 from lomara.core.evaluations.state import MEMBER_TIMEOUT_SECONDS, PanelProgress
-from lomara.core.state import ClusterState, Job, Ranking, Standing, Task, Version
+from lomara.core.state import ClusterState, Job, PoolEstimate, Ranking, Standing, Task, Version
 
 # Of one task. Each keeps its model.
 MAX_AWAITED_VERSION_COUNT = 10
@@ -52,6 +54,7 @@ def list_protected_numbers(task: Task, retained: list[Version]) -> set[int]:
     record, last_number = task.evaluation_record, get_last_settled_number(task)
     numbers = {*record.awaited_numbers, *task.open_evaluations}
     for standing in record.standings:
+        numbers.update(standing.incomparable_numbers)
         if (number := standing.best_number) is not None:
             numbers.add(number)
             if number > last_number and not standing.ranking.uses_evaluation:  # It may yet lose.
@@ -88,21 +91,30 @@ def _update_rankings(task: Task, retained: list[Version]) -> None:
     record, present = task.evaluation_record, get_ranking(task.spec)
     valid_numbers = {None, *(version.number for version in retained)}
     standings = {x.ranking: x for x in record.standings if x.best_number in valid_numbers}
+    estimates = {x.ranking: x.estimate for x in record.standings}
+    for standing in standings.values():
+        numbers = standing.incomparable_numbers
+        standing.incomparable_numbers = tuple(x for x in numbers if x in valid_numbers)
     if present != record.ranking:
         record.ranking, task.panel.candidate_numbers, task.panel.has_changed = present, [], True
         standings = {ranking: x for ranking, x in standings.items() if ranking != present}
     if present is None:
         record.skipped_numbers = []
     record.standings = [
-        standings.get(ranking) or _create_standing(task, retained, ranking)
+        standings.get(ranking) or _create_standing(task, retained, ranking, estimates.get(ranking))
         for ranking in list_rankings(task)
     ]
 
 
-def _create_standing(task: Task, retained: list[Version], ranking: Ranking) -> Standing:
+def _create_standing(
+    task: Task, retained: list[Version], ranking: Ranking, estimate: PoolEstimate | None
+) -> Standing:
     record = task.evaluation_record
     if ranking.uses_evaluation:
         retained = [x for x in retained if x.number not in record.awaited_numbers]
+        for version in retained:
+            if is_ranked(version, ranking) and has_pool(version):
+                estimate = update_estimate(estimate, version, ranking)
     winners = select_group_winners(task, retained, ranking)
     winners.sort(key=lambda version: -version.evaluation_count)
     best = winners[0] if winners else None
@@ -111,7 +123,7 @@ def _create_standing(task: Task, retained: list[Version], ranking: Ranking) -> S
             await_version(task, version)
         elif best and is_better(task, version, best, ranking):
             best = version
-    return Standing(ranking, best.number if best else None)
+    return Standing(ranking, best.number if best else None, estimate=estimate)
 
 
 def await_version(task: Task, version: Version) -> None:
@@ -129,19 +141,22 @@ def _announce_requests(context: Context, task: Task, previous_numbers: list[int]
 def _limit_backlog(task: Task) -> None:
     """Thin the backlog where it is densest, so that the panel evaluates an even sample.
 
-    The versions that only unavailable members lack go first. The oldest stays, since the boxes are
-    working on it, and so do the latest and the provisional best one.
+    The versions that only unavailable members lack go first, and of those the best with the same
+    min_sum_size means last. The oldest stays, since the boxes are working on it, and so do the
+    latest and the provisional best one.
     """
     record = task.evaluation_record
     numbers = record.awaited_numbers
     if len(numbers) <= MAX_AWAITED_VERSION_COUNT:
         return
     min_count = max(record.available_count, 1)
-    blocked = {x.number for x in list_awaited_versions(task) if len(x.results) >= min_count}
+    blocked = {x.number: x for x in list_awaited_versions(task) if len(x.results) >= min_count}
+    winners = select_pool_winners(blocked.values(), record.ranking) if record.ranking else set()
 
-    def get_priority(index: int) -> tuple[bool, bool, int, int]:
+    def get_priority(index: int) -> tuple[bool, bool, bool, int, int]:
         number, gap = numbers[index], numbers[index + 1] - numbers[index - 1]
-        return number in task.panel.candidate_numbers, number not in blocked, gap, -index
+        is_provisional = number in task.panel.candidate_numbers
+        return is_provisional, number not in blocked, number in winners, gap, -index
 
     while len(numbers) > MAX_AWAITED_VERSION_COUNT:
         _record_skip(task, numbers.pop(min(range(1, len(numbers) - 1), key=get_priority)))
@@ -280,8 +295,9 @@ def _decide_version(task: Task, version: Version) -> None:
     record = task.evaluation_record
     record.awaited_numbers.remove(version.number)
     for standing in record.standings:
-        if standing.ranking.uses_evaluation and not update_standing(task, standing, version):
-            _record_skip(task, version.number)
+        if standing.ranking.uses_evaluation:
+            for number in update_standing(task, standing, version):
+                _record_skip(task, number)
     if record.ranking and not record.ranking.is_measured(version):
         _record_skip(task, version.number)
     task.panel.has_changed = True

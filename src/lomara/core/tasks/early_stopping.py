@@ -4,7 +4,11 @@ import math
 
 from lomara.core.compatibility import has_evaluation_record
 from lomara.core.context import Context
-from lomara.core.evaluations.ranking import find_decided_best, get_last_settled_number
+from lomara.core.evaluations.ranking import (
+    find_decided_best,
+    find_standing,
+    get_last_settled_number,
+)
 from lomara.core.evaluations.version_4 import review as version_4
 from lomara.core.state import ClusterState, Job, Task
 from lomara.core.tasks.ending import apply_last_version, find_earliest_end
@@ -28,11 +32,13 @@ def _has_stopped_improving(state: ClusterState, task: Task) -> bool:
     """Whether a version far enough after the best has lost, and none up to it can still win."""
     if not has_evaluation_record(state):
         return version_4.has_stopped_improving(state, task)
-    record, best = task.evaluation_record, find_decided_best(task)
-    best_number = best.number if best else -1
-    if record.ranking is None or any(x > best_number for x in task.panel.candidate_numbers):
+    record, best, standing = task.evaluation_record, find_decided_best(task), find_standing(task)
+    if record.ranking is None or standing is None:
         return False
-    min_number = max(best_number, task.stopping_start_version)
+    best_number = best.number if best else -1
+    if any(x > best_number for x in task.panel.candidate_numbers):
+        return False
+    min_number = max(best_number, standing.improvement_number, task.stopping_start_version)
     min_number += task.spec.early_stopping_versions or 0
     # An awaited version before the best one can only make the plateau longer.
     end_number = min((x for x in record.awaited_numbers if x > best_number), default=math.inf)
@@ -41,4 +47,7 @@ def _has_stopped_improving(state: ClusterState, task: Task) -> bool:
     versions = task.versions[max(0, min_number - task.versions[0].number) :]
     measured = filter(record.ranking.is_measured, versions)
     numbers = {version.number for version in measured if version.number < end_number}
-    return bool(numbers and numbers.difference(record.skipped_numbers))
+    # Without comparable means, the estimate decides one version later.
+    if (estimate := standing.estimate) and estimate.number in numbers - {min_number}:
+        return True
+    return bool(numbers.difference(record.skipped_numbers, standing.incomparable_numbers))

@@ -20,6 +20,7 @@ from lomara.core.evaluations.arrays import add_sums, decode_values
 from lomara.core.evaluations.comparison import is_empty_result
 from lomara.core.evaluations.panels import count_panel_boxes
 from lomara.core.evaluations.pending import list_undecided_numbers
+from lomara.core.evaluations.ranking import list_incomparable_numbers
 from lomara.core.evaluations.state import ArraySum
 from lomara.core.state import ClusterState, Task, Version
 from lomara.core.tasks.retention import find_best_version, get_retained_version
@@ -126,6 +127,7 @@ def _describe_result(state: ClusterState, task: Task) -> api.TaskResult:
         latest=describe_version(task, task.versions[-1]),
         best=describe_version(task, best) if best else None,
         undecided_versions=list_undecided_numbers(state, task),
+        incomparable_versions=list_incomparable_numbers(task),
         panel_site_counts=count_panel_boxes(state, task),
         changes=list(task.changes),
         site_counts={

@@ -29,6 +29,7 @@ from lomara.coordinator.cells.task_counts import (
 from lomara.core.commands import ChangeTask, SetWeight, SplitJob, TaskAction, UpdateTask
 from lomara.core.evaluations.panels import count_panel_boxes
 from lomara.core.evaluations.pending import is_evaluation_awaited, list_undecided_numbers
+from lomara.core.evaluations.ranking import list_incomparable_numbers
 from lomara.core.jobs.demand import get_open_version, is_waiting_for_members
 from lomara.core.jobs.families import find_affinity, find_rejoinable_job
 from lomara.core.jobs.members import count_member_boxes
@@ -178,6 +179,7 @@ def get_task(call: Call) -> api.TaskDetail:
         is_evaluating=is_evaluation_awaited(call.state, task),
         undecided_versions=list_undecided_numbers(call.state, task),
         skipped_versions=task.evaluation_record.skipped_numbers,
+        incomparable_versions=list_incomparable_numbers(task),
         panel_site_counts=count_panel_boxes(call.state, task),
         privacy=_describe_privacy(call.state, task),
         parent=task.parent,

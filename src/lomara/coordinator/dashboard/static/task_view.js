@@ -178,7 +178,8 @@ function createVersionTable(status, task, versions) {
     `v${version.number} `,
     version.pinned && createBadge("pinned", "primary"),
     version.number === task.best_version && createBadge("best", "good"),
-    task.undecided_versions.includes(version.number) && createBadge("may be better"),
+    [...task.undecided_versions, ...(task.incomparable_versions ?? [])].includes(version.number) &&
+      createBadge("may be better"),
   ];
   const formatPublication = (version) =>
     version.publish_wall_time ? formatTime(version.publish_wall_time) : formatClusterTime(status, version.publish_time);
