@@ -80,6 +80,7 @@ A file describes the commit that it names, and [the docs](../docs/architecture.m
 - [An evaluation is a lease with one result](evaluation-leases.md)
 - [One panel evaluates a task's versions](evaluation-panel.md)
 - [The root records which versions are owed results](evaluation-record.md)
+- [Incomparable versions keep their models](pooled-best.md)
 - [When and how to split a merged job](split-decision.md)
 - [Differential privacy](differential-privacy.md)
 - [The account of device time and bytes](usage-account.md)

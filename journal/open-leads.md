@@ -51,7 +51,6 @@ The testers, all models, had no time for these. None was repeated with a control
 - Nobody has examined the eviction of a gateway's held evaluations.
 - A follower repeats an action after 3 s, while the abandoned one stays queued at the leader.
 - `task compare` fetches each task's changes with their configs.
-- Adding a scalar and then setting `max_versions = 0` may give a mean of only some results.
 - A reconnecting box's hello waits behind its deferred evaluation.
 - `PutBlob` names no cell, so a worker with outdated ports can store a copy in another cell's directory.
 - `NewBlobFilter` trusts a node without a session after a snapshot is loaded, and copies that were stored after a drain began.
@@ -61,9 +60,7 @@ The testers, all models, had no time for these. None was repeated with a control
 - An upgraded agent whose trainer's interpreter has 0.5.0 fails each `int8` lease of a model with statistics, and says only `invalid_tensors`.
 - `quantized` updates of hundreds of tiny tensors of different scales grew from 433 to 10,739 bytes.
 - An NVFlare box with `NUM_STEPS_CURRENT_ROUND=0` has weight 1, as in NVFlare, and counts toward `min_updates`.
-- A bfloat16 value on a histogram's edge can fall into the lower bin.
-- A config change that reopens a finished task that only evaluates skips `check_active_count`.
-- The MLflow export and the dashboard lack the warning of 16.39. Another cell's result that is in flight during a change can be listed under the new config.
+- The MLflow export and the dashboard lack the warning of 16.39.
 - A trainer that hangs on a keyframe never makes the task drop it.
 - A gateway's memory and files together may reach twice its spool's budget.
 - Workload files have no `target_updates`, so `bench workload` and `bench faults` never reach a round with one commit.

@@ -150,3 +150,15 @@ def test_float8_tensor_is_converted():
     torch = pytest.importorskip("torch")
 
     assert metrics.sum_moments(torch.ones(3).to(torch.float8_e4m3fn)).tolist() == [3, 3, 3]
+
+
+@pytest.mark.parametrize("library", ["ml_dtypes", "torch"])
+def test_bfloat16_value_on_an_edge_is_in_the_bin_above_it(library):
+    module, edges = pytest.importorskip(library), np.arange(1, 10) / 10
+    if library == "torch":
+        values = module.tensor(edges).bfloat16()
+    else:
+        values = edges.astype(module.bfloat16)
+
+    assert metrics.count_histogram(values, edges).tolist() == [0] + [1] * 9
+    assert metrics.count_scores([0] * 9, values, 10)[0].tolist() == [0] + [1] * 9

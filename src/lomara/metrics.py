@@ -11,6 +11,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Any
 
+import ml_dtypes
 import numpy as np
 from numpy.typing import NDArray
 
@@ -106,9 +107,16 @@ def _convert_edges(edges: NDArray[Any]) -> Floats:
     return np.minimum(exact, _convert_to_floats(edges.astype(str)))
 
 
+def _convert_samples(values: object) -> NDArray[Any]:
+    """Flatten them, and keep bfloat16, whose precision decides which are on an edge."""
+    array = convert_to_numpy(values).reshape(-1)
+    is_bfloat16 = str(getattr(values, "dtype", "")) == "torch.bfloat16"
+    return array.astype(ml_dtypes.bfloat16) if is_bfloat16 else array
+
+
 def _find_bins(values: NDArray[Any], edges: Floats) -> Counts:
     """A value of a narrow dtype is on the first edge that rounds to it, as float32's 0.7 on 0.7."""
-    if values.dtype in _NARROW_DTYPES:
+    if values.dtype in (*_NARROW_DTYPES, ml_dtypes.bfloat16):
         with np.errstate(over="ignore"):
             rounded = edges.astype(values.dtype).astype(np.float64)
         is_lowered = (rounded < edges) & (rounded > np.append(-math.inf, edges[:-1]))
@@ -144,7 +152,7 @@ def count_histogram(values: object, edges: object) -> Counts:
 
     The first bin has the values below edges[0], and the last has all from edges[-1] on.
     """
-    array, limits = convert_to_numpy(values).reshape(-1), convert_to_numpy(edges)
+    array, limits = _convert_samples(values), convert_to_numpy(edges)
     has_times = array.dtype.kind in _TIME_KINDS
     if has_times and limits.dtype.kind != array.dtype.kind:
         raise ValueError(f"edges has dtype {limits.dtype}; expected times like {array.dtype}")
@@ -221,7 +229,7 @@ def compute_class_metrics(confusion: object) -> ClassMetrics:
 
 def count_scores(labels: object, probabilities: object, bin_count: int = 1000) -> Counts:
     """Return shape [2, bin_count]: the negatives' and the positives' counts in equal bins."""
-    array = convert_to_numpy(probabilities).reshape(-1)
+    array = _convert_samples(probabilities)
     scores = _convert_to_floats(array)
     if not (is_valid := (scores >= 0) & (scores <= 1)).all():
         raise ValueError(

@@ -1,6 +1,7 @@
 """An ended task counts toward no limit on active tasks, and the clock skips its job."""
 
 import pytest
+from support.evaluations import grant_evaluation, run_evaluation_lease, send_release
 from support.scenario import Scenario
 
 from lomara.core import commands
@@ -87,3 +88,36 @@ def test_archive_of_another_task_or_of_a_changeable_record_is_discarded(
 
     assert len(scenario.state.tasks["task"].versions) == 5
     assert blob.id in scenario.context.deleted_blob_ids
+
+
+@pytest.mark.parametrize(
+    ("changes", "is_reopened"),
+    [
+        ({"config": {"filter": 2}}, True),
+        ({"evaluation_box_count": 4}, True),
+        ({"evaluation_box_count": 1, "config": {"filter": 2}}, False),
+        ({"retain_versions": 2}, False),
+    ],
+)
+def test_change_that_reopens_an_evaluation_counts_toward_the_active_limit(
+    monkeypatch, changes, is_reopened
+):
+    scenario = Scenario()
+    scenario.submit(max_versions=0, evaluation_box_count=3)
+    run_evaluation_lease(scenario, "a", 1.0)
+    for box in "bc":
+        send_release(scenario, grant_evaluation(scenario, box), "failed", "evaluate.no_samples")
+    for _ in range(3):
+        scenario.advance(61)
+    task, command = scenario.state.tasks["task"], commands.UpdateTask("task", changes, None)
+    assert task.status == "finished"
+    scenario.submit("other")
+    monkeypatch.setattr(count_limits, "MAX_ACTIVE_TASK_COUNT", 1)
+
+    if is_reopened:
+        with pytest.raises(LomaraError, match="has 1 running or paused tasks"):
+            scenario.apply(command)
+        monkeypatch.undo()
+    scenario.apply(command)
+
+    assert task.status == ("running" if is_reopened else "finished")

@@ -5,6 +5,7 @@ from unittest import mock
 import msgspec
 import pytest
 from support.api_calls import create_call
+from support.cells import Cells
 from support.evaluations import grant_evaluation, run_evaluation_lease, send_release
 from support.lease_states import plan_orders
 from support.panels import PanelScenario
@@ -20,9 +21,11 @@ from lomara.core.context import Context
 from lomara.core.leases.lifecycle import get_answer
 from lomara.core.tasks.changes import plan_change
 from lomara.core.tasks.forks import create_fork_spec
+from lomara.core.updates.metrics import compute_means
 from lomara.protocol import link, routes
-from lomara.protocol.box import Receipt, Release
+from lomara.protocol.box import Evaluation, Receipt, Release
 from lomara.protocol.errors import LomaraError
+from lomara.protocol.merge_patches import find_earlier_spec
 from lomara.protocol.quota_api import QuotaRequest
 from lomara.protocol.statistics_api import TaskResultList
 from lomara.protocol.tasks import OptimizerSpec, TaskSpec
@@ -274,3 +277,42 @@ def test_fork_back_to_a_versions_optimizer_does_not_silently_lose_its_state():
 
     with pytest.raises(LomaraError, match="no readable fedadam state"):
         fork_task(scenario, optimizer={"name": "fedadam"})
+
+
+def test_scalar_that_is_added_before_a_task_stops_training_gets_no_partial_mean():
+    scenario = Scenario()
+    scenario.submit(max_versions=5, evaluation_box_count=2)
+    run_evaluation_lease(scenario, next(iter(scenario.state.tasks["task"].panel.members)), 1.0)
+    update_task(scenario, scalars=["auc"])
+    update_task(scenario, max_versions=0)
+    scenario.advance(61)
+    (box,) = scenario.get_job("task").pending_evaluations
+    scalars = {"task": {"loss": 2.0, "auc": 0.9}}
+    scenario.report(link.BoxSent(Evaluation(grant_evaluation(scenario, box), 10, scalars)))
+
+    assert compute_means(scenario.state.tasks["task"].versions[0].evaluation) == {"loss": 1.5}
+
+
+@pytest.mark.parametrize("max_versions", [0, 5])
+@pytest.mark.parametrize("is_in_flight", [False, True])
+def test_first_result_is_listed_under_its_own_config(max_versions, is_in_flight):
+    cells = Cells()
+    keys = {"evaluation_box_count": 1, "evaluation_sites": ("site1",), "config": {"x": 1}}
+    cells.submit(max_versions=max_versions, best_metric="loss", **keys)
+    for _ in range(3):
+        cells.advance(61)
+    (box,) = cells.first.get_job("task").pending_evaluations
+    if is_in_flight:
+        run_evaluation_lease(cells.first, box, 1.0)
+    update_task(cells.root, config={"x": 2})
+    update_task(cells.root, config={"x": 3})
+    for _ in range(3):
+        cells.advance(1)
+    if not is_in_flight:
+        run_evaluation_lease(cells.first, box, 3.0)
+        cells.advance(1)
+
+    task = cells.root.state.tasks["task"]
+    spec, unknown_keys = find_earlier_spec(task.spec, task.changes, 0)
+    assert (spec.config["x"], unknown_keys) == (1 if is_in_flight else 3, [])
+    assert compute_means(task.versions[0].evaluation) == {"loss": spec.config["x"]}

@@ -579,10 +579,12 @@ class EvaluationRecord(Struct):
     available_count: int = 0
     expected_count: int = 0  # The members before shortage_time.
     shortage_time: float | None = None  # Since when it has fewer, or most are offline.
+    # With the panel's revision before each: see evaluations/unused_settings.py.
+    omitted_changes: list[tuple[int, TaskChange]] = []
     # The remaining fields are those of a task that only evaluates.
     excluded_count: int = 0  # The boxes without rows, and PanelProgress.withheld_count.
     is_exhausted: bool = False  # No member owes a result.
-    common_scalars: list[str] | None = None  # Those that the lease of every result declared.
+    common_scalars: list[str] | None = None  # Those that every result of version 0 declared.
 
 
 class Task(Struct):

@@ -16,6 +16,7 @@ from lomara.core.evaluations.strata import (
     list_unavailable_members,
     select_members,
 )
+from lomara.core.evaluations.unused_settings import restore_used_settings
 from lomara.core.state import Box, BoxResult, ClusterState, Panel, Task, Version
 from lomara.core.tasks.error_counts import record_error
 from lomara.core.updates.metrics import (
@@ -214,6 +215,8 @@ def add_results(
         # Another cell committed it before it learned of a change. No mean mixes two revisions.
         is_published &= not version.evaluation_count
         version.has_earlier_evaluations |= is_published
+    if is_published and version.number == 0 and not version.evaluation_count:
+        restore_used_settings(task, revision)
     is_new = version.results.keys().isdisjoint(committed.results)
     if committed.arrays and is_published and is_new and state.is_root:
         site = next(iter(committed.results.values())).site
@@ -228,7 +231,7 @@ def add_results(
                 means = version.site_evaluations
                 add_site_scalars(job, means, result.site, result.scalars, result.weight)
         version.results[name] = result
-    if is_published and task.spec.max_versions == 0 and has_evaluation_record(state):
+    if is_published and version.number == 0 and has_evaluation_record(state):
         _omit_partial_means(task, version, revision)
     task.panel.has_changed = True
 
@@ -249,6 +252,8 @@ def _omit_partial_means(task: Task, version: Version, revision: int) -> None:
     if record.common_scalars is not None:
         names = [name for name in names if name in record.common_scalars]
     record.common_scalars = names
+    if task.spec.max_versions != 0:  # A later change may set it to 0.
+        return
     for means in (version.evaluation, *(x.means for x in version.site_evaluations.values())):
         for name in [x for x in means if x not in names and x not in STANDARD_SCALARS]:
             del means[name]

@@ -128,6 +128,8 @@ def _is_decidable(first: Version, second: Version, ranking: Ranking) -> bool:
     """Whether is_better has evidence, when either version may have a min_sum_size mean."""
     if not (has_pool(first) or has_pool(second)) or count_pairs(first, second, ranking):
         return True
+    if has_only_means(first) or has_only_means(second):  # Format 3 stored only the boxes' names.
+        return first.results.keys() == second.results.keys()
     results = chain(first.results.values(), second.results.values())
     is_finite = all(ranking.metric in result.scalars for result in results)
     return not is_finite and compare_evaluations(first, second, ranking).non_finite_count != 0

@@ -16,7 +16,9 @@ from lomara.core.compatibility import (
 )
 from lomara.core.context import Context
 from lomara.core.evaluations.ranking import record_ranking
+from lomara.core.evaluations.record import count_answers
 from lomara.core.evaluations.results import discard_evaluations, restart_evaluations
+from lomara.core.evaluations.unused_settings import omit_unused_settings
 from lomara.core.jobs.composition import create_job_spec, get_last_version, list_scalars
 from lomara.core.jobs.demand import (
     can_publish,
@@ -299,12 +301,23 @@ def _starts_revision(state: ClusterState, previous: TaskSpec, spec: TaskSpec) ->
     return has_other_scalars or _is_evaluation_changed(previous, spec)
 
 
+def _reopens_evaluation(state: ClusterState, task: Task, spec: TaskSpec) -> bool:
+    """Whether a finished task that only evaluates lacks answers under `spec`."""
+    if spec.max_versions != 0 or not has_evaluation_record(state):
+        return False
+    if _is_evaluation_changed(task.spec, spec):  # The boxes without rows are asked again.
+        return task.versions[-1].evaluation_count < spec.evaluation_box_count
+    return count_answers(task) < spec.evaluation_box_count
+
+
 def update_task(context: Context, task: Task, patch: Patch, from_version: int | None) -> None:
     state = context.state
     plan = plan_change(state, task, patch, from_version)
     is_continued = task.stop_version is not None and is_stopping_changed(task.spec, plan.spec)
     if task.status == "finished" and (
-        is_continued or plan.spec.max_versions != task.spec.max_versions
+        is_continued
+        or plan.spec.max_versions != task.spec.max_versions
+        or _reopens_evaluation(state, task, plan.spec)
     ):
         check_active_count(state)
     changes = {
@@ -343,9 +356,9 @@ def apply_due_changes(context: Context, job: Job) -> None:
             if is_counting and is_stopping_changed(previous, task.spec):
                 task.stop_version, task.stopping_start_version = None, latest_version
             if tracks_key_effects(state):
-                is_used = latest_version > 0 or task.versions[-1].evaluation_count > 0
-                reverse_patch = create_reverse_patch(previous, task.spec) if is_used else {}
-                change = replace(change, previous=reverse_patch)
+                change = replace(change, previous=create_reverse_patch(previous, task.spec))
+                if latest_version == 0 and task.versions[-1].evaluation_count == 0:
+                    change = omit_unused_settings(state, task, change)
             task.changes = [*task.changes, change][-MAX_APPLIED_CHANGE_COUNT:]
     if all(task.spec is spec for task, spec in zip(tasks, previous_specs, strict=True)):
         return

@@ -32,7 +32,7 @@ def _create_record(context: Context, task: Task) -> None:
     if task.spec.evaluation_box_count:
         record.awaited_numbers = _list_awaited_numbers(state, task, retained)
         record.expected_count = len(panel.list_all_members())
-    if task.spec.max_versions == 0 and task.versions[-1].evaluation_count:
+    if (latest := task.versions[-1]).number == 0 and latest.evaluation_count:
         record.common_scalars = list(task.spec.scalars)
     panel.candidate_numbers, panel.has_changed = panel.candidate_numbers[:1], True
     if ranking is not None:
