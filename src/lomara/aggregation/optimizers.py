@@ -45,7 +45,6 @@ from lomara.protocol.tensors import (
 from lomara.protocol.tensors.dtypes import get_sum_dtype, is_integer
 from lomara.protocol.tensors.keyframes import choose_keyframe_steps
 from lomara.protocol.tensors.layout import allocate_file, view_components
-from lomara.protocol.tensors.members import matches_any
 from lomara.protocol.tensors.normalization import VARIANCE_TENSORS, is_statistic
 from lomara.protocol.tensors.norms import (
     BLOCK_SIZE,
@@ -53,6 +52,7 @@ from lomara.protocol.tensors.norms import (
     sum_block_squares,
     sum_unmasked_squares,
 )
+from lomara.protocol.tensors.patterns import matches_any
 
 _STATE_METADATA = {"format": "lomara-optimizer-state", "format_version": "1"}
 # With packs_residuals. A reader of version 1 would ignore them.
@@ -181,7 +181,8 @@ def aggregate_round(
         state_name = project_name(name, members, optimizer_members or members)
         state = view_rounding_state(output_stored, name, entry)
         moment_names = _get_moment_names(optimizers[name])
-        variance_patterns = rules[name].variance_tensors + VARIANCE_TENSORS
+        own_name = parse_job_name(name, members)[1]
+        variance_patterns = (rules[name].variance_tensors, VARIANCE_TENSORS)
         current, tensor_output = view_components(model, entry), view_components(output, entry)
         step = _TensorStep(
             current=current,
@@ -192,7 +193,7 @@ def aggregate_round(
             output_moments=[output_stored[f"{moment}/{name}"] for moment in moment_names],
             optimizer=optimizers[name],
             bases=bases.get(name),
-            is_variance=matches_any(parse_job_name(name, members)[1], variance_patterns),
+            is_variance=any(matches_any(own_name, patterns) for patterns in variance_patterns),
             may_be_variance=has_unknown_variances and len(entry.shape) == 1,
             min_mask_magnitude=choose_min_mask_magnitude(current) if optimizers[name] else math.inf,
             previous_state=view_rounding_state(stored, state_name, entry),

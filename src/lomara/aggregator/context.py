@@ -5,6 +5,7 @@ from collections import OrderedDict
 
 from lomara.aggregator.access import AccessPolicy
 from lomara.aggregator.clock import ResponsiveClock
+from lomara.aggregator.computation import has_many_tensors
 from lomara.aggregator.discovery import LinkSettings, create_link_settings
 from lomara.aggregator.link import LeaderLink, LinkListener
 from lomara.aggregator.load import LoadMonitor
@@ -15,7 +16,6 @@ from lomara.config import NodeConfig
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.link import Directory, LeaseOrder, Report
 from lomara.protocol.tensors import Layout, parse_layout
-from lomara.protocol.tensors.layout import get_header_size
 from lomara.protocol.values import Blob
 from lomara.runtime.concurrency import BackgroundTasks, ThreadPool
 from lomara.storage.buffers import BufferPool
@@ -31,9 +31,6 @@ AGGREGATION_MEMORY_SHARE = 0.5  # While it is in use, the uploads and the cache 
 THREADS_PER_OPERATION = 2
 COMPUTE_THREAD_COUNT = 3
 _LAYOUT_COUNT = 1024
-# A header up to this size is parsed on the event loop. A thread would cost more, and every update
-# that arrived meanwhile would start another.
-_MAX_LOOP_HEADER_BYTES = 16 * 1024
 
 
 class IngestContext(ABC):
@@ -89,7 +86,7 @@ class IngestContext(ABC):
     async def _read_layout(self, ticket: Ticket) -> Layout:
         """On a gateway, this also keeps the cached version current."""
         model = self.memory_cache.get(ticket.model.id) or await self.load_model(ticket)
-        if get_header_size(model) <= _MAX_LOOP_HEADER_BYTES:
+        if not has_many_tensors(model):
             return parse_layout(model)
         return await self.compute_threads.run(parse_layout, model)
 

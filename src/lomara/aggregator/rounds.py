@@ -13,7 +13,7 @@ from itertools import pairwise
 from lomara.aggregation import aggregate_round, compose_model, extract_member
 from lomara.aggregation.rounding import Rounding, add_rounding
 from lomara.aggregation.statistics import Statistics, extract_statistics
-from lomara.aggregator.computation import run_computation
+from lomara.aggregator.computation import estimate_cost, run_computation
 from lomara.aggregator.context import AGGREGATION_MEMORY_SHARE, THREADS_PER_OPERATION, WorkerContext
 from lomara.aggregator.noise import add_gaussian_noise
 from lomara.aggregator.preparation import PreparedRounds, is_short_round
@@ -101,6 +101,19 @@ def _estimate_memory(order: AggregateRound) -> int:
     frozen_bytes = order.frozen.blob.size if order.frozen else 0
     manifest_bytes = len(order.manifest) * len(order.inputs.members)
     return manifest_bytes + frozen_bytes + sum_bytes + 2 * (order.inputs.model.size + state_bytes)
+
+
+def _measure_updates(order: ComposeJob, model: Buffer, composed: JobComposed) -> set[str]:
+    """Set the size of the job's updates in `composed`, and return the names of its statistics."""
+    layout = parse_layout(model)
+    names = list_statistic_names(
+        layout.tensors, order.members, order.buffer_tensors, order.head_buffer_tensors
+    )
+    if order.encoding == "quantized":
+        composed.quantized_size = measure_quantized_size(layout, names)
+    elif order.encoding is not None:
+        composed.update_bytes = get_update_layout(layout, order.encoding, frozenset(names)).size
+    return names
 
 
 def _create_manifests(order: AggregateRound, rounding: Rounding | None) -> list[bytes]:
@@ -247,19 +260,13 @@ class RoundAggregator:
             trunk = await self._load_model(order.trunk, order.job) if order.trunk else None
             model = await threads.run(compose_model, models, order.members, trunk)
             blob = await self._store(model, order.job)
-        composed, layout = JobComposed(order.job, order.round_id, blob), parse_layout(model)
-        names = list_statistic_names(
-            layout.tensors, order.members, order.buffer_tensors, order.head_buffer_tensors
-        )
-        if order.encoding == "quantized":
-            composed.quantized_size = measure_quantized_size(layout, names)
-            if order.needs_keyframe:
-                allocate = self._context.buffers.allocate
-                files = await threads.run(create_keyframe, model, names, allocate)
-                blobs = [await self._store(file, order.job) for file in files]
-                composed.keyframe = StoredKeyframe(*blobs)
-        elif order.encoding is not None:
-            composed.update_bytes = get_update_layout(layout, order.encoding, frozenset(names)).size
+        composed = JobComposed(order.job, order.round_id, blob)
+        measure = partial(_measure_updates, order, model, composed)
+        names = await run_computation(threads, estimate_cost(model, 0), measure)
+        if order.encoding == "quantized" and order.needs_keyframe:
+            files = await threads.run(create_keyframe, model, names, self._context.buffers.allocate)
+            blobs = [await self._store(file, order.job) for file in files]
+            composed.keyframe = StoredKeyframe(*blobs)
         return composed
 
     async def _produce_version(
@@ -355,6 +362,7 @@ class RoundAggregator:
         )
         # Noise and rounding cost many passes over the model.
         byte_count = math.inf if deviation or order.patch_bits else _estimate_memory(order)
+        byte_count = estimate_cost(base_model, byte_count)
         result = await run_computation(context.compute_threads, byte_count, compute_model)
         del total, base_model, base_states, compute_model
         phase_times.append(time.monotonic())

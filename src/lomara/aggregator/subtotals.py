@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from lomara.aggregation import Term, accumulate_terms, add_sum_ranges
 from lomara.aggregation.packed_sums import is_packed, read_sum_layout
-from lomara.aggregator.computation import run_computation
+from lomara.aggregator.computation import estimate_cost, run_computation
 from lomara.aggregator.context import SUM_MEMORY_SHARE, THREADS_PER_OPERATION, WorkerContext
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.link import RoundInputs, SumInput, WorkerInfo
@@ -238,6 +238,7 @@ class SubtotalStore:
                 )
                 has_streams = any(is_packed(term.data) for term in terms)
                 byte_count = math.inf if has_streams else (len(terms) + 1) * layout.size
+                byte_count = estimate_cost(layout.header, byte_count)
                 await run_computation(context.compute_threads, byte_count, add_terms)
                 terms.clear()
             state.subtotal = Subtotal(key, scales, layout, data)
@@ -248,8 +249,8 @@ class SubtotalStore:
         first = inputs.sums[0]
         blob = first.blob if first.members == inputs.members else inputs.model
         data = await self._context.blobs.load(blob, inputs.job)
-        threads = self._context.compute_threads
-        return await run_computation(threads, len(data), partial(read_sum_layout, data))
+        threads, byte_count = self._context.compute_threads, estimate_cost(data, len(data))
+        return await run_computation(threads, byte_count, partial(read_sum_layout, data))
 
     async def _load_sum(self, item: SumInput, job_name: str) -> Term:
         blobs = self._context.blobs

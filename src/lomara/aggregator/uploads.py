@@ -13,6 +13,7 @@ from functools import partial
 from lomara.aggregation import UpdateScanner, get_max_update_size, validate_update
 from lomara.aggregation.validation import NormLimitError, validate_quantized_update
 from lomara.aggregator.admission import can_complete_sum
+from lomara.aggregator.computation import has_many_tensors
 from lomara.aggregator.context import COMPUTE_THREAD_COUNT, IngestContext
 from lomara.aggregator.recent_answers import Answer, RecentAnswers, convert_to_bulk_reply
 from lomara.aggregator.sums import SumWriter
@@ -51,6 +52,7 @@ _CHECKPOINT_GRACE_SECONDS = 300.0
 _RECONNECTION_SECONDS = 5.0
 # An update of a model up to this size is validated on the event loop. A thread would cost more.
 _MAX_LOOP_VALIDATION_BYTES = 512 * 1024
+_MIN_SCANNED_TENSOR_BYTES = 16 * 1024  # On average. A part of smaller ones takes the loop too long.
 
 
 @dataclass(eq=False)
@@ -69,7 +71,16 @@ class _Upload:
 
 
 def _is_validated_on_loop(layout: Layout, slot: Slot) -> bool:
-    return layout.size <= _MAX_LOOP_VALIDATION_BYTES and not slot.is_file
+    is_small = layout.size <= _MAX_LOOP_VALIDATION_BYTES and not has_many_tensors(layout.header)
+    return is_small and not slot.is_file
+
+
+def _is_scanned(layout: Layout, slot: Slot) -> bool:
+    """Whether the event loop checks each part as it arrives, instead of one pass at the end."""
+    has_small_tensors = layout.size < _MIN_SCANNED_TENSOR_BYTES * len(layout.tensors)
+    if has_small_tensors and has_many_tensors(layout.header):
+        return False
+    return not _is_validated_on_loop(layout, slot)
 
 
 def _get_min_deadline(context: IngestContext) -> float:
@@ -397,10 +408,7 @@ class UploadReceiver:
         else:
             self._drop_restored_upload(ticket.lease)
             label, slot = None, self._allocate_slot(ticket, request)
-        is_small = _is_validated_on_loop(
-            layout, slot
-        )  # One pass costs less than one for each part.
-        scanner = None if is_small else UpdateScanner(layout, ticket.encoding)
+        scanner = UpdateScanner(layout, ticket.encoding) if _is_scanned(layout, slot) else None
         upload = _Upload(ticket, request.digest, slot, scanner, label=label)
         self._uploads[ticket.lease] = upload
         return upload

@@ -21,7 +21,6 @@ from lomara.protocol.tensors.layout import (
     parse_layout,
     view_components,
 )
-from lomara.protocol.tensors.members import matches_any
 from lomara.protocol.tensors.naming import encode_member_naming, read_naming
 from lomara.protocol.tensors.normalization import find_unnamed_statistics, is_statistic
 from lomara.protocol.tensors.norms import (
@@ -31,6 +30,7 @@ from lomara.protocol.tensors.norms import (
     sum_squares,
     sum_unmasked_squares,
 )
+from lomara.protocol.tensors.patterns import matches_any, select_matches
 from lomara.protocol.tensors.quantizer import measure_quantized_size
 from lomara.protocol.tensors.updates import SCALES_TENSOR, get_update_layout
 
@@ -188,7 +188,8 @@ def _check_limit(subject: str, value: int, limit: int, unit: str) -> None:
 
 
 def _list_unmatched_patterns(patterns: tuple[str, ...], names: Collection[str]) -> list[str]:
-    return [x for x in patterns if not any(matches_any(name, (x,)) for name in names)]
+    name_set = set(names)
+    return [pattern for pattern in patterns if not select_matches(name_set, pattern)]
 
 
 def _check_patterns(key: str, patterns: tuple[str, ...], layout: Layout) -> None:

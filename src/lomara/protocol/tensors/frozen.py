@@ -5,7 +5,6 @@ mean what they do in the whole model, and its updates and sums need no rule for 
 """
 
 from collections.abc import Iterator, Mapping, Sequence
-from fnmatch import fnmatchcase
 from typing import NamedTuple
 
 from lomara.protocol.errors import LomaraError
@@ -19,6 +18,7 @@ from lomara.protocol.tensors.layout import (
     parse_layout,
 )
 from lomara.protocol.tensors.naming import ORDER_KEY, TensorNaming, encode_order, read_naming
+from lomara.protocol.tensors.patterns import select_matches
 from lomara.protocol.values import FileInfo
 
 PLACEHOLDER_SHAPE = (0,)
@@ -49,18 +49,19 @@ def select_frozen_names(
 def select_names(naming: TensorNaming, key: str, patterns: Sequence[str]) -> set[str]:
     """Return the names that the patterns of `key` select. The last matching pattern decides."""
     selected: set[str] = set()
+    names = set(naming.names)
     for pattern in patterns:
-        matches = {
-            x for x in naming.names if fnmatchcase(x, pattern.removeprefix(_EXCEPTION_PREFIX))
-        }
+        matches = select_matches(names, pattern.removeprefix(_EXCEPTION_PREFIX))
         if not matches:
             raise LomaraError(
                 "invalid",
                 f"{key} pattern {pattern!r} matches no tensor; "
                 f"the model has {format_names(naming.names)}",
             )
-        is_exception = pattern.startswith(_EXCEPTION_PREFIX)
-        selected = selected - matches if is_exception else selected | matches
+        if pattern.startswith(_EXCEPTION_PREFIX):
+            selected -= matches
+        else:
+            selected |= matches
     for name, target in naming.ties.items():
         if (name in selected) != (target in selected):
             raise LomaraError(

@@ -1,18 +1,12 @@
 """Tensor names in merged jobs: trunk tensors keep theirs, and head tensors become `task/name`."""
 
 from collections.abc import Mapping, Sequence
-from fnmatch import fnmatchcase
-from functools import lru_cache
 from typing import TypeVar
 
 from lomara.protocol.tasks import Member
+from lomara.protocol.tensors.patterns import matches_any
 
 Value = TypeVar("Value")
-
-
-@lru_cache(maxsize=1 << 14)
-def matches_any(name: str, patterns: tuple[str, ...]) -> bool:
-    return any(fnmatchcase(name, pattern) for pattern in patterns)
 
 
 def get_job_name(name: str, member: Member, members: Sequence[Member]) -> str:

@@ -13,8 +13,9 @@ from lomara.protocol.errors import LomaraError
 from lomara.protocol.tasks import HeadPatterns, Member, TaskSpec
 from lomara.protocol.tensors.dtypes import is_integer
 from lomara.protocol.tensors.layout import Buffer, TensorEntry, parse_layout, view_tensor
-from lomara.protocol.tensors.members import matches_any, parse_job_name
+from lomara.protocol.tensors.members import parse_job_name
 from lomara.protocol.tensors.naming import is_positional, read_naming
+from lomara.protocol.tensors.patterns import matches_any
 
 # fnmatch patterns of their PyTorch, Keras and Flax names.
 VARIANCE_TENSORS = ("*running_var", "*moving_variance", "*moving_variance:0", "*batch_stats*var")
@@ -71,7 +72,7 @@ class _Tensor:
 
 def is_statistic(name: str, buffer_tensors: tuple[str, ...]) -> bool:
     """buffer_tensors holds the task's own patterns, from its OptimizerSpec."""
-    return matches_any(name, STATISTIC_TENSORS + buffer_tensors)
+    return matches_any(name, STATISTIC_TENSORS) or matches_any(name, buffer_tensors)
 
 
 def list_statistic_names(
