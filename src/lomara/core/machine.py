@@ -111,9 +111,7 @@ def apply_command(context: Context, command: commands.Command) -> None:
         case commands.MoveLease(lease_id, upload_worker):
             leases.move_lease(context, lease_id, upload_worker)
         case commands.PreemptLease(lease_id):
-            lease = leases.find_lease(state, lease_id)
-            if lease and lease.running and lease.is_interruptible:
-                leases.revoke_lease(context, lease)
+            leases.preempt_lease(context, lease_id)
         case commands.ExpireLeases(lease_ids):
             for lease_id in lease_ids:
                 if lease := leases.find_lease(state, lease_id):

@@ -54,6 +54,7 @@ from lomara.leadership.formats import convert_to_stored_form, decode_snapshot, e
 from lomara.leadership.grants import GrantWriter
 from lomara.leadership.health import HealthMonitor
 from lomara.leadership.new_blobs import NewBlobFilter
+from lomara.leadership.offline_leases import generate_preemptions
 from lomara.leadership.pools import WorkerPools
 from lomara.leadership.relocation import LeaseRelocator
 from lomara.leadership.repair import Redundancy, Repairer
@@ -343,12 +344,21 @@ class Controller:
         self._repairer.plan(responsive_workers)
         if self._allocator.plan(self._pools.list_workers()):
             self.scheduler.set_lease_limits(self._allocator.lease_limits)
+            self._free_spool()
         for move in self._relocator.generate_moves(self.health.excluded_nodes):
             if self._apply_decision(move):
                 self._granted.append(self.credits.accounts[move.upload_worker].leases[move.lease])
         self.plan_leases(should_stop)
         self.cells.plan_quotas()
         self.has_more_decisions |= self.cells.has_pending_step
+
+    def _free_spool(self) -> None:
+        job_names = [
+            *self._allocator.get_limited_job_names(),
+            *self._pools.get_withheld_job_names(),
+        ]
+        for preemption in generate_preemptions(self.state, self._pools.list_workers(), job_names):
+            self.apply(preemption)
 
     def _review_rounds(self, node_workers: dict[str, Worker]) -> None:
         self._plan_splits()

@@ -69,6 +69,9 @@ class CreditAllocator:
     def is_limited(self, job_name: str) -> bool:
         return self.resource is not None and job_name in self._limited_times
 
+    def get_limited_job_names(self) -> Collection[str]:
+        return self._limited_times.keys()
+
     def describe_limit(self, job_name: str) -> str:
         cause = f"the servers are short of credits for {self.resource}"
         if job_name in self.lease_limits:

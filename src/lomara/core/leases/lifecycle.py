@@ -6,7 +6,11 @@ from itertools import chain
 from lomara.core.blobs import release_blob, retain_blob
 from lomara.core.boxes.receipts import get_recorded_answer, record_answer
 from lomara.core.commands import GrantLease
-from lomara.core.compatibility import forces_native_updates, has_evaluation_record
+from lomara.core.compatibility import (
+    forces_native_updates,
+    has_evaluation_record,
+    preempts_offline_leases,
+)
 from lomara.core.context import Context
 from lomara.core.evaluations.means import can_be_leased
 from lomara.core.evaluations.panels import NO_SAMPLES_ERROR, commit_empty_result
@@ -429,6 +433,16 @@ def revoke_lease(
         decide_lease(context, lease, code)
     elif lease.decision == "open":
         _abandon_evaluation(context, lease, "timeout" if reason == "expired" else None)
+
+
+def preempt_lease(context: Context, lease_id: str) -> None:
+    state = context.state
+    lease = find_lease(state, lease_id)
+    if lease is None or not lease.is_interruptible:
+        return
+    is_offline = state.boxes[lease.box].worker is None
+    if lease.running or (is_offline and preempts_offline_leases(state)):
+        revoke_lease(context, lease)
 
 
 def expire_lease(context: Context, lease: Lease) -> None:
