@@ -23,6 +23,7 @@ from lomara.core.updates.box_samples import MAX_SAMPLED_BOX_COUNT, add_box_sampl
 from lomara.core.updates.metrics import compute_means
 from lomara.protocol import link
 from lomara.protocol.box import Evaluation
+from lomara.protocol.errors import LomaraError
 
 QUICK = {"step_seconds": 1}
 
@@ -141,6 +142,20 @@ def test_cancelled_task_has_no_final_best_until_its_last_round_is_published():
 
     scenario.publish()
     assert get_outcome(scenario) == (1, [], False)
+
+
+def test_task_that_was_cancelled_in_its_last_round_resumes_for_its_evaluations():
+    scenario = PanelScenario("a0", max_versions=1, evaluation_box_count=1)
+    scenario.upload(scenario.grant("a0"))
+    scenario.apply(commands.ChangeTask("task", "cancel"))
+    scenario.publish()
+
+    scenario.apply(commands.ChangeTask("task", "resume"))
+
+    assert scenario.state.tasks["task"].status == "finished"
+    assert scenario.get_job().pending_evaluations
+    with pytest.raises(LomaraError, match="finished at max_versions=1"):
+        scenario.apply(commands.ChangeTask("task", "resume"))
 
 
 def test_deleting_or_pinning_a_model_changes_no_best_version_of_a_cycle():

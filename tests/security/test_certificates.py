@@ -1,6 +1,7 @@
 """Real TLS handshakes over memory buffers."""
 
 import ssl
+from contextlib import nullcontext
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from types import SimpleNamespace
@@ -241,3 +242,22 @@ def test_certificate_from_a_clock_that_is_ahead_is_valid_now(authority: Authorit
         certificate = authority.sign_request(request, BOX, BOX_LIFETIME)
 
     assert certificate.not_valid_before_utc < now < certificate.not_valid_after_utc
+
+
+@pytest.mark.parametrize(("lag_days", "is_saved"), [(0, True), (10, True), (100, False)])
+def test_renewal_from_a_clock_that_is_behind_keeps_a_valid_certificate(
+    authority: Authority, tmp_path: Path, lag_days: int, is_saved: bool
+) -> None:
+    def issue_certificate(days: int) -> str:
+        with mock.patch("lomara.security.certificates.datetime") as clock:
+            clock.now.return_value = datetime.now(UTC) - timedelta(days=days)
+            request = create_signing_request(create_private_key())
+            return encode_certificate(authority.sign_request(request, BOX, BOX_LIFETIME))
+
+    credentials, present, renewed = Credentials(tmp_path), *map(issue_certificate, (5, lag_days))
+    credentials.save_certificate(present)
+
+    with nullcontext() if is_saved else pytest.raises(LomaraError, match="clock"):
+        credentials.save_renewed_certificate(renewed)
+
+    assert credentials.certificate_path.read_text() == (renewed if is_saved else present)

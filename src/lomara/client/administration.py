@@ -102,7 +102,7 @@ class Administration:
         issued = self._session.call(routes.RENEW_CERTIFICATE, request)
         if issued.authorities:
             update_trust(credentials, issued.authorities)
-        credentials.save_certificate(issued.certificate)
+        credentials.save_renewed_certificate(issued.certificate)
         return issued
 
     def set_revocation(

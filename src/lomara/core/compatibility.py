@@ -168,6 +168,11 @@ def drops_keyframe_on_failure(state: ClusterState) -> bool:
     return _has_version_5(state)
 
 
+def resumes_complete_tasks(state: ClusterState) -> bool:
+    """Whether a cancelled task that has its last version resumes, to be evaluated."""
+    return _has_version_5(state)
+
+
 def preempts_offline_leases(state: ClusterState) -> bool:
     """Whether PreemptLease revokes a lease that has stopped because its box is offline."""
     return _has_version_5(state)

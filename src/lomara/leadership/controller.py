@@ -51,6 +51,7 @@ from lomara.leadership.evaluation_reports import filter_evaluations
 from lomara.leadership.expiry import ExpiryQueue
 from lomara.leadership.explanations import explain_share, measure_share
 from lomara.leadership.formats import convert_to_stored_form, decode_snapshot, encode_snapshot
+from lomara.leadership.grant_budget import GrantBudget
 from lomara.leadership.grants import GrantWriter
 from lomara.leadership.health import HealthMonitor
 from lomara.leadership.new_blobs import NewBlobFilter
@@ -155,6 +156,7 @@ class Controller:
         self._completion = RoundCompletion(state)
         self._retirement = BoxRetirement(state)
         self._grants = GrantWriter(state)
+        self._grant_budget = GrantBudget(state)
         self._pools = WorkerPools(state, self.credits)
         self._allocator = CreditAllocator(state, self.credits, self.measure_share)
         self._relocator = LeaseRelocator(state, self.credits, self._choose_successor)
@@ -442,6 +444,9 @@ class Controller:
                     break
                 continue
             job, box = state.jobs[decision.job], state.boxes[decision.box]
+            if not self._grant_budget.has_budget(job):
+                scheduler.defer_job(job)
+                continue
             upload_worker = self._choose_upload_worker(job, decision)
             if upload_worker is None and self._pools.is_limited_by_site(job, box):
                 # One site's spool must not defer the job at the others.
@@ -464,6 +469,7 @@ class Controller:
                 continue
             lease = next(reversed(state.boxes[decision.box].leases.values()))
             self._granted.append(lease)
+            self._grant_budget.record_grant(job)
             self.expiry.add(lease)
             if should_stop():
                 break

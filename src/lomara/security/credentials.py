@@ -5,9 +5,12 @@ from dataclasses import dataclass
 from datetime import UTC, datetime
 from pathlib import Path
 
+from cryptography import x509
+
 from lomara.protocol.errors import LomaraError
 from lomara.runtime.files import write_file_atomically
 from lomara.security.certificates import (
+    CLOCK_SKEW_ALLOWANCE,
     PrivateKey,
     get_certificate_identity,
     get_cluster_id,
@@ -49,6 +52,18 @@ class Credentials:
     def save_certificate(self, certificate_pem: str) -> None:
         """Renew atomically. The certificate must be for the existing key."""
         write_file_atomically(self.certificate_path, certificate_pem.encode())
+
+    def save_renewed_certificate(self, certificate_pem: str) -> None:
+        """Raise LomaraError instead of replacing a certificate with one that has expired sooner."""
+        expiry = x509.load_pem_x509_certificate(certificate_pem.encode()).not_valid_after_utc
+        present_expiry = load_certificate(self.certificate_path).not_valid_after_utc
+        if expiry < min(present_expiry, datetime.now(UTC) + CLOCK_SKEW_ALLOWANCE):
+            raise LomaraError(
+                "invalid",
+                f"the renewed certificate ends on {expiry:%Y-%m-%d}, so the present one is kept; "
+                "check the clocks of the coordinators and of this machine",
+            )
+        self.save_certificate(certificate_pem)
 
     def load_identity(self) -> Identity:
         return get_certificate_identity(load_certificate(self.certificate_path))

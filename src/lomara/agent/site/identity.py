@@ -176,7 +176,7 @@ async def maintain_certificate(
                 issued = await connector.send_request(
                     routes.RENEW_CERTIFICATE, api.RenewRequest(signing_request)
                 )
-                credentials.save_certificate(issued.certificate)
+                credentials.save_renewed_certificate(issued.certificate)
             except (LomaraError, OSError) as error:
                 logger.warning("cannot renew the certificate: %s", error, extra={"expiry": expiry})
             else:

@@ -5,9 +5,10 @@ from msgspec.structs import replace
 from lomara.core.blobs import add_blob, discard_blobs, is_referenceable
 from lomara.core.cells.outbox import broadcast_setting
 from lomara.core.commands import ChangeTask, SetWeight, SubmitTask
+from lomara.core.compatibility import resumes_complete_tasks
 from lomara.core.context import Context
 from lomara.core.jobs.composition import create_job, remove_job, sort_by_submission, split_job
-from lomara.core.jobs.demand import finish_if_complete, refresh_demand
+from lomara.core.jobs.demand import finish_if_complete, is_complete, refresh_demand
 from lomara.core.jobs.families import (
     find_joinable_job,
     find_rejoinable_job,
@@ -175,7 +176,7 @@ def change_task(context: Context, command: ChangeTask) -> None:
         return
     job = context.state.jobs[task.job]
     if task.status in ("cancelled", "finished"):
-        _check_resumable(task, job, command.action)
+        _check_resumable(context.state, task, job, command.action)
         check_active_count(context.state)
         check_task_storage(context.state, task, is_active=True)
         reopen_round(context.state, job)
@@ -198,11 +199,14 @@ def change_task(context: Context, command: ChangeTask) -> None:
         start_complete_family(context, task.spec.merge_family)
 
 
-def _check_resumable(task: Task, job: Job, action: str) -> None:
+def _check_resumable(state: ClusterState, task: Task, job: Job, action: str) -> None:
     name, latest = task.spec.name, task.versions[-1].number
     message = f"cannot {action} task {name!r}: it is {task.status}"
     if action != "resume":
         raise LomaraError("conflict", message)
+    is_evaluated = task.spec.evaluation_box_count > 0 and resumes_complete_tasks(state)
+    if task.status == "cancelled" and is_evaluated and latest > 0 and is_complete(task, job):
+        return  # It becomes finished, and a finished task gets its missing evaluations.
     if task.info.privacy and task.info.privacy.last_version == latest:
         raise LomaraError("conflict", f"{message}, and has spent its privacy budget")
     if task.stop_version == latest:
