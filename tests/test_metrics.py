@@ -162,3 +162,20 @@ def test_bfloat16_value_on_an_edge_is_in_the_bin_above_it(library):
 
     assert metrics.count_histogram(values, edges).tolist() == [0] + [1] * 9
     assert metrics.count_scores([0] * 9, values, 10)[0].tolist() == [0] + [1] * 9
+
+
+@pytest.mark.parametrize(("value_unit", "edge_unit"), [("ns", "D"), ("D", "ns")])
+def test_date_beyond_the_other_arguments_unit_is_refused(value_unit, edge_unit):
+    values, edges = (
+        np.array(["2020-01-01", "9999-12-31" if unit == "D" else "2022-01-01"], f"M8[{unit}]")
+        for unit in (value_unit, edge_unit)
+    )
+    with pytest.raises(ValueError, match="9999-12-31"):
+        metrics.count_histogram(values, edges)
+    assert metrics.count_histogram(values.astype("M8[s]"), edges.astype("M8[s]")).sum() == 2
+
+
+@pytest.mark.parametrize("item", [np.timedelta64(1, "D"), np.datetime64("2020")])
+def test_list_of_times_with_a_none_is_refused(item):
+    with pytest.raises(ValueError, match="expected numbers"):
+        metrics.sum_moments([item, None])

@@ -89,6 +89,9 @@ def _list_rows(values: object) -> Sequence[object]:
 
 def _convert_to_floats(values: object) -> Floats:
     array = convert_to_numpy(values)
+    if array.dtype == object:  # A None hides the other items' dtype.
+        times = (x for x in array.flat if isinstance(x, np.datetime64 | np.timedelta64))
+        array = np.asarray(next(times, array))
     if array.dtype.kind in _TIME_KINDS:
         raise ValueError(
             f"got dtype {array.dtype}; expected numbers, so subtract a fixed date if these are "
@@ -122,6 +125,18 @@ def _find_bins(values: NDArray[Any], edges: Floats) -> Counts:
         is_lowered = (rounded < edges) & (rounded > np.append(-math.inf, edges[:-1]))
         edges = np.where(is_lowered, rounded, edges)
     return np.searchsorted(edges, _convert_to_floats(values), side="right")
+
+
+def _find_time_bins(values: NDArray[Any], edges: NDArray[Any]) -> Counts:
+    """NumPy compares in the finer unit, and wraps around a time that is beyond its range."""
+    dtype = np.result_type(values, edges)
+    for times in (values, edges):
+        if (is_lost := times.astype(dtype).astype(times.dtype) != times).any():
+            raise ValueError(
+                f"{times[is_lost][0]} is beyond the range of {dtype}; convert values and edges "
+                f"to a coarser unit, as with astype('{dtype.kind}8[s]')"
+            )
+    return np.searchsorted(edges, values, side="right")
 
 
 def _convert_to_indexes(name: str, values: object, count: int) -> Counts:
@@ -160,7 +175,7 @@ def count_histogram(values: object, edges: object) -> Counts:
     if limits.ndim != 1 or not (limits[1:] > limits[:-1]).all():
         raise ValueError(f"edges={limits.tolist()}; expected a list of increasing numbers")
     if has_times:
-        indexes = np.searchsorted(limits, array[~np.isnat(array)], side="right")
+        indexes = _find_time_bins(array[~np.isnat(array)], limits)
     else:
         indexes = _find_bins(array, limits)[~np.isnan(_convert_to_floats(array))]
     return np.bincount(indexes, minlength=len(limits) + 1)
