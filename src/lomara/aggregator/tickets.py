@@ -8,12 +8,12 @@ from functools import lru_cache
 import msgspec
 from cryptography.hazmat.primitives.hashes import SHA256
 from cryptography.hazmat.primitives.hmac import HMAC
-from msgspec.structs import astuple
+from msgspec.structs import asdict, astuple
 
 from lomara.core.updates.limits import INITIAL_CHANGE_PER_PARAMETER
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.limits import MAX_UPDATE_NORM, UpdateLimits
-from lomara.protocol.link import LeaseOrder, LeaseTerms, SumStored
+from lomara.protocol.link import LeaseOrder, LeaseTerms, SumStored, Update
 from lomara.protocol.patches import VersionPatch
 from lomara.protocol.quantization import Quantization
 from lomara.protocol.tasks import STANDARD_SCALARS, Encoding
@@ -182,6 +182,15 @@ def _decode_payload(signed: bytes, text: str) -> Ticket:
     return ticket
 
 
+def _list_signed_fields(update: Update) -> list[object]:
+    """A member without a work_fraction is signed without that field, as in release 0.5.0."""
+    members = {
+        task: (item.sample_count, item.weight) if item.work_fraction is None else item
+        for task, item in (update.members or {}).items()
+    }
+    return list((asdict(update) | {"members": members}).values())
+
+
 class TicketSigner:
     """HMAC-SHA-256 under the secret that all nodes share.
 
@@ -215,9 +224,8 @@ class TicketSigner:
 
     def sign_sum(self, report: SumStored) -> bytes:
         """Attest to a report that a gateway will pass on to the leader."""
-        payload = msgspec.msgpack.encode(
-            ("SumStored", report.blob, report.updates, report.origin, b"")
-        )
+        updates = [_list_signed_fields(x) if x.members else x for x in report.updates]
+        payload = msgspec.msgpack.encode(("SumStored", report.blob, updates, report.origin, b""))
         return _compute_signature(self._secret, _SUM_DOMAIN, payload)
 
     def is_sum_signed(self, report: SumStored) -> bool:

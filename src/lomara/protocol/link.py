@@ -122,7 +122,7 @@ def _get_exact_count(sample_count: int, weight: float) -> float:
     return weight if weight % 1 else sample_count
 
 
-class MemberWeight(Record, omit_defaults=True):
+class MemberWeight(Record):
     """One member's part of a merged update."""
 
     sample_count: int  # Rounded up.
