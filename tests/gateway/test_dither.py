@@ -202,3 +202,69 @@ def test_undithered_update_is_recognized_although_some_values_shrink(step):
     trained = {"w": (base["w"] + generator.normal(0, step, SIZE)).astype(BF16)}
 
     assert find_undithered_dtype(base, encode_deltas(base, trained, False)) == "BF16"
+
+
+@pytest.mark.parametrize("work_fraction", [0.25, 0.5, 0.8, 1, 2, 8])
+@pytest.mark.parametrize("value", [0, 0.25])
+@pytest.mark.parametrize(
+    ("model_dtype", "grid_dtype"), [(BF16, BF16), (np.float16, np.float16), (np.float32, BF16)]
+)
+def test_dithered_update_that_sets_a_constant_is_accepted(
+    model_dtype, grid_dtype, value, work_fraction
+):
+    """At work_fraction=0.5, base + delta is 2 * value - base, which is on the base's grid."""
+    initial = np.random.default_rng(0).uniform(0.5, 1, SIZE).astype(grid_dtype)
+    base, trained = {"w": initial.astype(model_dtype)}, {"w": np.full(SIZE, value, model_dtype)}
+
+    update = encode_update(
+        serialize_tensors(base), trained, work_fraction=work_fraction, is_dithered=True
+    )
+
+    deltas = view_tensors(update.data)
+    assert find_undithered_dtype(base, deltas) is None
+    expected = value - initial.astype(np.float64)
+    tolerance = value * get_spacing(model_dtype) + 2e-5
+    np.testing.assert_allclose(deltas["w"] * work_fraction, expected, rtol=0, atol=tolerance)
+
+
+@pytest.mark.parametrize("work_fraction", [0.5, 1, 2, 8])
+def test_dithered_update_of_one_float32_spacing_is_accepted(work_fraction):
+    """A delta below half of a spacing leaves base + delta equal to the base."""
+    initial = np.random.default_rng(0).uniform(0.5, 1, SIZE).astype(BF16).astype(np.float32)
+    base, trained = {"w": initial}, {"w": np.nextafter(initial, np.float32(2))}
+
+    update = encode_update(
+        serialize_tensors(base), trained, work_fraction=work_fraction, is_dithered=True
+    )
+
+    assert find_undithered_dtype(base, view_tensors(update.data)) is None
+
+
+def test_constant_on_no_grid_of_the_base_stays_exact_with_a_work_fraction():
+    base = {"w": np.random.default_rng(0).uniform(0.5, 1, SIZE).astype(np.float32)}
+
+    update = encode_update(
+        serialize_tensors(base), {"w": 0 * base["w"]}, work_fraction=0.5, is_dithered=True
+    )
+
+    np.testing.assert_array_equal(view_tensors(update.data)["w"], -2 * base["w"])
+
+
+def test_update_that_is_scaled_off_the_grid_keeps_its_integers_and_statistics():
+    initial = np.random.default_rng(0).uniform(0.5, 1, SIZE).astype(BF16)
+    base = {"w": initial, "scalar": np.array(1, BF16), "mean": np.float32([1]), "n": np.array(3)}
+    trained = {name: np.zeros_like(values) for name, values in base.items()}
+
+    update = encode_update(
+        serialize_tensors(base),
+        trained,
+        "native",
+        None,
+        {"mean"},
+        work_fraction=2,
+        is_dithered=True,
+    )
+
+    deltas = view_tensors(update.data)
+    assert find_undithered_dtype(base, deltas) is None
+    assert (deltas["mean"].item(), deltas["n"].item()) == (-1, -3)
