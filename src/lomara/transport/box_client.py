@@ -34,7 +34,13 @@ from lomara.transport.messages import (
     Upload,
 )
 from lomara.transport.partial_uploads import PartialUploads
-from lomara.transport.pool import ConnectionPool, ConnectLimiter, expect_reply, receive_reply
+from lomara.transport.pool import (
+    ConnectionPool,
+    ConnectLimiter,
+    MalformedReplyError,
+    expect_reply,
+    receive_reply,
+)
 from lomara.transport.websocket import WebSocket
 
 logger = logging.getLogger(__name__)
@@ -63,6 +69,15 @@ def consume_download_part(consume: Consumer, part: memoryview) -> None:
         consume(part)
     except OSError as error:
         raise LomaraError("invalid", f"cannot store the model: {error}") from error
+
+
+def _find_server_error(address: str, error: Exception) -> LomaraError | None:
+    """Return why no retry at `address` can succeed, although another address may."""
+    if problem := describe_tls_error(error):
+        return LomaraError("unauthenticated", f"{address}: {problem}")
+    if isinstance(error, MalformedReplyError):
+        return LomaraError("invalid", f"{address}: {error}")
+    return None
 
 
 class _Attempts:
@@ -457,6 +472,7 @@ class BoxTransferClient:
         """Stay with an address while attempts make progress, since it holds the partial upload."""
         address, has_failed = self._silent_workers.choose_address(get_addresses(), ticket), False
         delay = Backoff(_MIN_RETRY_SECONDS, _MAX_RETRY_SECONDS)
+        unusable_addresses: set[str] = set()
         while True:
             addresses = list(dict.fromkeys(get_addresses()))
             index = addresses.index(address) + has_failed if address in addresses else 0
@@ -467,8 +483,12 @@ class BoxTransferClient:
             except (OSError, LomaraError) as error:
                 if isinstance(error, LomaraError) and error.code not in RETRYABLE_CODES:
                     raise
-                if problem := describe_tls_error(error):
-                    raise LomaraError("unauthenticated", f"{address}: {problem}") from error
+                if server_error := _find_server_error(address, error):
+                    if {address, *unusable_addresses}.issuperset(get_addresses()):
+                        raise server_error from error
+                    if address not in unusable_addresses:
+                        logger.warning("trying another worker: %s", server_error.message)
+                    unusable_addresses.add(address)
                 if find_return_address():
                     continue
                 logger.debug("transfer with %s failed: %r", address, error)

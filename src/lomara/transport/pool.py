@@ -29,10 +29,18 @@ _NO_BODY = memoryview(b"")
 ConnectLimiter = Callable[[], AbstractAsyncContextManager[object]]
 
 
+class MalformedReplyError(ConnectionError):
+    """The server at the address may be another program, so another worker can still answer."""
+
+
 async def receive_reply(connection: Connection) -> AnyReply:
     """Return the next reply other than Pending, or raise the Failure as a LomaraError."""
-    while isinstance(reply := await connection.receive_header(_reply_decoder), Pending):
-        pass
+    try:
+        while isinstance(reply := await connection.receive_header(_reply_decoder), Pending):
+            pass
+    except LomaraError as error:
+        message = f"the server's answer is not a reply of the bulk protocol: {error.message}"
+        raise MalformedReplyError(message) from None
     if isinstance(reply, Failure):
         raise LomaraError(reply.code, reply.message)
     return reply
