@@ -101,8 +101,8 @@ class TrainerProcess:
             except OSError as error:
                 self._channel.close()
                 self._parent_link.close()
-                os.write(log_file.fileno(), f"{error}\n".encode())
-                self.output.copy_output()
+                with contextlib.suppress(OSError), log_path.open("a") as file:
+                    print(error, file=file)  # The caller may quote the log's last line at once.
                 raise WorkError(type(error).__name__) from error
             continue_on_close(child_link.fileno(), self._process.pid)
         self._tree = ProcessTree(self._process.pid)
@@ -164,6 +164,7 @@ class TrainerProcess:
                 reply = await self._send_request(inner_request)
                 if reply.error_type is None:
                     await asyncio.to_thread(receive_outputs, request, directory)
+            await self.output.flush_output()
         except BaseException:
             await self.stop()
             raise
@@ -229,7 +230,7 @@ class TrainerProcess:
         self.kill()
         while self._process.poll() is None or not self._loading.done():
             await asyncio.sleep(_EXIT_POLL_SECONDS)
-        self.output.copy_output()
+        await self.output.flush_output()
 
     def _signal_tree(self, is_stopped: bool) -> None:
         if is_stopped:
@@ -272,6 +273,7 @@ class TrainerProcess:
         if error_type is not None:
             self._has_load_failed = True
             self.kill()
+            await self.output.flush_output()  # The caller may quote the log's last line.
         self._import_process_ids = self.list_process_ids()
         self.load_seconds = time.monotonic() - self.start_time
         return error_type
@@ -293,8 +295,6 @@ class TrainerProcess:
             raise WorkError("trainer_exited") from None
         except msgspec.DecodeError:
             raise WorkError("invalid_result") from None
-        finally:
-            self.output.copy_output()  # The caller may quote the log's last line.
         if reply.sources:
             await call_in_thread(self._sources.add_files, reply.sources)
         return reply
