@@ -8,10 +8,13 @@ from dataclasses import dataclass, field
 from functools import partial
 from types import SimpleNamespace
 
+import numpy as np
+
 from deterministic.environment import draw_delay
 from deterministic.worker import Worker
 from lomara.agent.sum_confirmation import confirm_sums
 from lomara.agent.sum_ledger import SumLedger
+from lomara.aggregator.resolver import REPEAT_SECONDS, Resolver
 from lomara.aggregator.statistics import WorkerStatistics
 from lomara.aggregator.tickets import TicketSigner, create_ticket
 from lomara.coordinator.links.gateways import GatewayRights
@@ -21,11 +24,19 @@ from lomara.protocol.box import Resolve
 from lomara.protocol.clock import REAL_TIME_CLOCK
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.sum_members import create_sum_base
+from lomara.protocol.tensors import serialize_tensors
 from lomara.security.identity import Identity
 
 SIGNER = TicketSigner(b"secret")
 LAYOUT = SimpleNamespace(header=b"")
-SLOT = SimpleNamespace(size=1000)
+TENSORS = serialize_tensors({"weight": np.zeros(1, np.float32)})  # Each model, and each update.
+
+
+async def load_tensors():
+    return TENSORS
+
+
+SLOT = SimpleNamespace(size=1000, load_data=load_tensors)
 
 
 class MemoryLedger(SumLedger):
@@ -67,9 +78,6 @@ class Disk:
 
 
 class SumWriter(GatewaySumWriter):
-    async def _check_dither(self, ticket, slot):
-        """An update has no values."""
-
     async def _compute_sum(self, batch):
         """A sum's contents are its members' weights."""
         return bytes(SLOT.size)
@@ -118,7 +126,10 @@ class Gateway(Worker):
             compute_threads=threads,
             sum_ledger=machine.disk.ledger,
             central=SimpleNamespace(put_sum=self._put_sum),
+            memory_cache={},
+            load_model=self._load_model,
         )
+        self._resolver = Resolver(self._report)
         egress_log = SimpleNamespace(record=lambda *arguments, **fields: None)
         self._sums = SumWriter(self._context, machine.disk, egress_log)
         self._sums._threads = threads
@@ -145,6 +156,15 @@ class Gateway(Worker):
         await self.machine.wait_until_resumed()
         return function(*arguments)
 
+    async def _load_model(self, ticket):
+        """For the dither check. A model that the disk lacks comes from the cluster, or fails."""
+        generator = self.cluster.generator
+        if generator.random() < 0.05:
+            await asyncio.sleep(generator.choice((0.2, 1, 5)))
+            if not self.machine.is_connected():
+                raise LomaraError("unavailable", "cannot fetch the model")
+        return TENSORS
+
     def _report(self, report):
         message = getattr(report, "message", None)
         if not (isinstance(message, Resolve) and self._context.is_update_held(message.lease)):
@@ -152,6 +172,7 @@ class Gateway(Worker):
 
     def _repeat_reports(self):
         self._sums.repeat_reports()
+        self._resolver.repeat_requests()
         self._report(link.SpoolChanged(10**12))
 
     def _start_batches(self):
@@ -160,11 +181,13 @@ class Gateway(Worker):
                 socket.close()
         self._sums.forget_expired_leases()
         if self._link is not None:
+            self._resolver.repeat_requests(REPEAT_SECONDS)
             self._sums.review_updates()
 
     def _execute_order(self, order):
         match order:
             case link.GrantLeases(leases=leases):
+                self._sums.withdraw_superseded_updates(order)
                 for lease in leases:
                     self._sums.expect_update(SIGNER.decode_ticket(lease.ticket))
             case link.RoundDeadlines():
@@ -174,10 +197,12 @@ class Gateway(Worker):
             case link.SumVerdict():
                 self._sums.apply_verdict(order)
             case link.CheckHeldUpdate(lease_id):
-                self._report(link.BoxSent(Resolve(lease_id)))
+                if not self._context.is_update_held(lease_id):
+                    self._resolver.resolve_lease(lease_id)
             case link.RevokeLease(lease_id):
                 self._sums.withdraw_update(lease_id)
             case link.AnswerBox(answer):
+                self._resolver.record_answer(answer)
                 self._sums.withdraw_update(answer.lease)
             case link.Directory():
                 self._sums.set_directory(order)
@@ -229,12 +254,15 @@ class Gateway(Worker):
     def _start_commit(self, ticket, confirms_sum):
         async def commit_update():
             update = link.Update(ticket.lease, 3, 3.0, 1.0, {})
-            answer = await self._sums.commit_update(ticket, LAYOUT, SLOT, "", update, confirms_sum)
-            if answer:
-                self._send_to_box(ticket.lease, answer)
-                self.cluster.auditor.record_answer(answer)
-            else:
-                self._report(link.BoxSent(Resolve(ticket.lease)))
+            try:
+                arguments = (ticket, LAYOUT, SLOT, "", update, confirms_sum)
+                answer = await self._sums.commit_update(*arguments)
+            except LomaraError as error:  # As in UploadReceiver.
+                self._report(link.UpdateRejected(ticket.lease, error.code, error.message))
+                answer = None
+            answer = answer or await asyncio.shield(self._resolver.resolve_lease(ticket.lease))
+            self._send_to_box(ticket.lease, answer)
+            self.cluster.auditor.record_answer(answer)
             self._started_lease_ids.remove(ticket.lease)
 
         self._started_lease_ids.add(ticket.lease)

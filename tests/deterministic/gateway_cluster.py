@@ -12,7 +12,7 @@ from unittest import mock
 from deterministic.cluster import FAULT_SECONDS, Cluster, run_seeds
 from deterministic.environment import Machine
 from deterministic.gateway import Disk, Gateway, MemoryLedger
-from lomara.aggregator import sums
+from lomara.aggregator import resolver, sums
 from lomara.core.commands import UpdateTask
 from lomara.gateway import confirmations
 from lomara.gateway import sums as gateway_sums
@@ -81,6 +81,7 @@ class GatewayCluster(Cluster):
                 sums, time=_CLOCK, get_sum_layout=lambda _: SimpleNamespace(size=0)
             ),
             mock.patch.object(gateway_sums, "time", _CLOCK),
+            mock.patch.object(resolver, "time", _CLOCK),
             mock.patch.object(confirmations, "time", _CLOCK),
             mock.patch.object(asyncio, "to_thread", _call_in_loop),
         ):
