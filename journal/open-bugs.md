@@ -11,7 +11,6 @@ and "Proof" that the journal shows two cases that no rule can tell apart, or a b
 | K3 | Slow boxes cost the share | `scheduling/test_known_misses.py::test_workload_keeps_the_share` | Yes, and proof |
 | K4 | Boxes without suspension cost the share | `scheduling/test_known_misses.py::test_workload_keeps_the_share`, `scheduling/test_generated_share.py::test_long_leases_arriving_without_room_keep_the_share` | Yes |
 | K15 | Very short leases at `max_leases` miss the share | `scheduling/test_known_misses.py::test_workload_keeps_the_share` | Yes |
-| K38 | A gateway's memory grows by 10 MB an hour; no leak is established | None | No |
 | K45 | With a few contended boxes in each cell, tasks can miss the share | `scheduling/test_small_cells.py::test_synchronous_tasks_that_compete_for_forty_boxes_keep_their_shares` | Yes |
 | 4.4 | One aggregation exceeds the memory budget | `aggregator/test_rounds.py::test_one_aggregation_fits_the_memory_budget` | Yes |
 | 4.11 | A late box has no partners | `core/test_min_sum_size.py::test_last_box_has_partners_after_a_slow_box_of_another_site_vanishes` | Proof |

@@ -41,14 +41,13 @@ The testers, all models, had no time for these. None was repeated with a control
 
 ## From reading
 
-- An installed trainer's output is now written on the agent's event loop, so a stalled state disk could stop its heartbeats.
 - The fallback limit admits 100 boxes and 10 a second for each worker. If all gateways of 12,000 boxes fail, three workers need 390 s to admit them.
 - Under another program's lasting queue, the link budget's least rate decays with the peak throughput, in a model to 20 kB/s. [Real runs](narrow-links.md#independent-tests) did not get there.
 - The seeded clusters' probes never return `RESPONSIVE` or `CLOSED`, so no seed covers the longer wait for a leader that answers.
-- A gateway keeps old send times and cached models after a restore. Its copies of held updates from memory are not counted in its spool's budget.
+- The agent still creates a lease's files, and writes its model and the egress log, on its event loop. A stalled state disk therefore stops its heartbeats once a lease starts or ends.
+- A gateway's copies of held updates from memory are not counted in its spool's budget.
 - The blob ports have no check of the cell, so a shifted `--base-port` may reach another cell's worker.
 - `--unset tensor_order` keeps the recorded order.
-- Nobody has examined the eviction of a gateway's held evaluations.
 - A follower repeats an action after 3 s, while the abandoned one stays queued at the leader.
 - `task compare` fetches each task's changes with their configs.
 - A reconnecting box's hello waits behind its deferred evaluation.
@@ -76,11 +75,12 @@ The testers, all models, had no time for these. None was repeated with a control
 
 - A held update keeps its reservation, so a spool needs up to twice the leases' bytes instead of 1.2 times. A spool that limits updates of up to 1 MB was not run, and takes hundreds of leases for each worker.
 - A lower `round_seconds` or a new `target_updates` does not end a hold, so one round can wait up to 60 s for updates that have arrived.
-- With `min_sum_size`, a 16-bit tensor that a lease sets to zero at a `work_fraction` of exactly 0.5 has base + delta = -base, which the gateway takes for undithered. Seen only by calling the encoder and the check.
 
 ## Resolved leads
 
 - Reproduced and open: tied head tensors (7.368).
+- Reproduced and fixed: a zeroed tensor with a `work_fraction` (16.90), another server at a bulk address (16.91), a trainer's log on a stalled disk (16.92), the eviction of held evaluations (16.93), and a gateway's state after a restore (16.94).
+- The seeded gateway now runs the real dither check, `Resolver` and withdrawal of superseded updates. Its stand-ins had hidden the wait for the model before an update can join a sum, the repetition of `Resolve`, and that withdrawal. Updates still have no values there.
 - Reproduced on real processes, also on 92ef98a, and unchanged:
   - A sandboxed trainer without `network` can bind `127.0.0.1`, but not `localhost` or its host name. The sandbox has no `/etc/hosts`, and promises no network.
   - `task status` of d384105 fails on a task with `best_metric` or `privacy`, and names the key, as in 7.53. It works on a task without later keys, and so does `task list` beside them.

@@ -1,8 +1,13 @@
-# K38 Server memory grows (open)
 
-- **Found by:** the developers of an earlier round, models, in [an hour without restarts](../soak.md).
-- **Reproduction:** one more such hour at `57e8bee`, on a busy machine, kept every promise with a worst share of 0.928. From minute 15 to 45, the coordinators grew by 13 to 19 MB, without slowing. No worker or gateway grew by over 4 MB.
-- **Cause:** not established. Each task's last 1,000 version records take up to 100 minutes to fill, so an hour cannot tell that from a leak. The earlier run's coordinators grew by 6 to 14 MB in the same interval.
-- **Faster rounds:** the lead, a model, ran 95 minutes at `7787110` with 20 boxes, rounds of 1.5 s and no gateways: about 219,000 updates and 18,700 versions. The coordinators went from 104 to 108 MB up to 132 to 138 MB, about 1 MB of it in the last 40 minutes. Workers grew by 3 to 5 MB, and etcd was flat. That fits the version records. The run's verdict on the promises was lost with its machine.
-- **With gateways:** the lead ran 75 minutes at `f3d13135`: `benchmarks/soak.toml` without faults, with two sites, 20 boxes, updates of 50 kB and rounds of 1.5 s, on two shared cores. All 14,905 versions were recomputed. From minute 15 to 75, each coordinator grew by 0.4 to 0.8 MB and each node's worker by 0.7 to 2.2 MB, but **the gateways' workers by 9 and 11 MB**, without slowing. Its three tasks with `max_leases` and leases of 0.5 s missed the share, with 0.84 to 0.86, as in K15. The other evaluated promises were kept.
-- **Fix and test:** none. The coordinators' growth ends with their version records. That of the gateways was not traced.
+
+## The gateways
+
+The gateway developer, a model, ran 20 boxes behind two gateways, one with `min_sum_size = 2`, with rounds of 0.3 s, a new task every 3 s and a third of the boxes reconnecting every 4 s.
+Every 30 s each worker recorded its containers' lengths, its objects by type and `mallinfo2`.
+
+- **Cause:** No object leaked at that rate. The heap grew in steps of 1.9 MB while its allocated bytes stayed level. Python 3.11's `pathlib` interns each file name, and a gateway names two files for each update, so the table of interned strings is rebuilt every few minutes.
+  That happens in whichever disk thread adds the next name. glibc gives each thread an arena, and `malloc_trim` leaves the free end of those resident. So each of about 18 threads came to keep one table.
+- **Control:** A script that only built such paths in 12 threads grew from 63 to 78 MB. With strings it stayed at 62, and with one arena at 63.
+- **Fix:** Every long-running process uses one arena. Avoiding `pathlib` would have left every other large block that a thread frees.
+- **Structures that did grow with history:** one delivery time for each job that ever sent a sum, which now ends with its tasks, and [held evaluations](bug-16.93-held-evaluations-never-freed.md). The recent answers, send times, retained blobs and interrupted uploads end by time, and the layouts at 1,024.
+- **Tests:** `tests/runtime/test_memory.py`, whose heap grew by 16 MB before, and `tests/gateway/test_retained_state.py`.

@@ -39,6 +39,7 @@ def create_ticket(version, has_patches=True):
         for number, base in enumerate(models[:-1], 1)
     ]
     fields = {"job": "task", "task_ids": ("1-a",), "base_version": version, "frozen": None}
+    fields["lease"] = "box:1"
     return SimpleNamespace(model=models[-1], patches=patches if has_patches else None, **fields)
 
 

@@ -5,6 +5,7 @@ from collections import Counter
 
 from lomara.aggregator.tickets import SumKey, Ticket
 from lomara.protocol.clock import ClusterClock
+from lomara.protocol.identifiers import FIRST_HISTORY_ID, get_history_id
 from lomara.protocol.link import HOLD_FRACTION
 from lomara.protocol.values import BYTES_PER_MEGABIT, parse_lease_id
 
@@ -49,13 +50,18 @@ class FlushRule:
         self._expected_counts: Counter[SumKey] = Counter()
         self._box_leases: dict[tuple[SumKey, str], str] = {}  # The expected lease of each box.
         self._due_times: dict[str, float] = {}  # The latest that a ticket has named, by job.
+        self._history_id = FIRST_HISTORY_ID  # Of the latest ticket.
 
     def expect_update(self, ticket: Ticket, now: float = math.inf) -> None:
         """Call when a transfer of the lease starts."""
+        box, sequence = parse_lease_id(ticket.lease)
+        if (history_id := get_history_id(sequence)) != self._history_id:
+            self._history_id = history_id
+            self.forget_expired(math.inf)  # A restore ends every lease, and sets the time back.
         if ticket.due_time > self._due_times.get(ticket.job, 0.0):
             self._due_times[ticket.job] = ticket.due_time
         if ticket.train and ticket.lease not in self._expected:
-            key, box = ticket.sum_key, parse_lease_id(ticket.lease)[0]
+            key = ticket.sum_key
             # A box has one lease of a job at a time, so its earlier one has ended.
             if earlier_lease_id := self._box_leases.get((key, box)):
                 self.forget_update(earlier_lease_id)

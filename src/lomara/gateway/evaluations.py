@@ -6,6 +6,7 @@ restarted worker has none that it could put into a second mean. The leader lease
 
 import logging
 import ssl
+import time
 from collections import OrderedDict
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -22,14 +23,18 @@ from lomara.transport.pool import ConnectionPool, expect_reply
 logger = logging.getLogger(__name__)
 
 PEER_TIMEOUT_SECONDS = 3.0  # Real seconds.
-MAX_HELD_COUNT = 50_000  # Beyond it, the oldest is dropped.
-MAX_HELD_VALUE_COUNT = 8_000_000  # Likewise, for the values of their arrays.
+MAX_HELD_COUNT = 50_000
+MAX_HELD_VALUE_COUNT = 8_000_000  # Of their arrays.
+# Real seconds. The leader repeats the order of a mean every 2 s, for 30 s of cluster time.
+TAKEN_RETENTION_SECONDS = 300.0
+WAITING_RETENTION_SECONDS = 86_400.0  # No order tells a gateway that a version needs no mean.
 MAX_REQUEST_SIZE = 128  # Evaluations in one reply of another worker, whose header is limited.
 
 
 @dataclass(slots=True)
 class _Entry:
     evaluation: Evaluation
+    expiry_time: float
     mean_id: str | None = None  # The only mean that it may enter, once one has taken it.
 
 
@@ -42,15 +47,22 @@ class HeldEvaluations:
 
     def __init__(self, min_sum_size: int) -> None:
         self.min_sum_size = min_sum_size
-        self._entries: OrderedDict[str, _Entry] = OrderedDict()  # By lease ID.
+        self._entries: dict[str, _Entry] = {}  # By lease ID.
+        # Each entry is also in one of these queues, which are in the order of expiry.
+        self._taken: OrderedDict[str, _Entry] = OrderedDict()
+        self._waiting: dict[str, OrderedDict[str, _Entry]] = {}  # By box.
         self._value_count = 0
 
     def add_evaluation(self, evaluation: Evaluation) -> None:
-        if evaluation.lease not in self._entries:
-            self._entries[evaluation.lease] = _Entry(evaluation)
+        """At a limit, drop the oldest taken one, or else that of the box with the most."""
+        if (lease_id := evaluation.lease) not in self._entries:
+            entry = _Entry(evaluation, time.monotonic() + WAITING_RETENTION_SECONDS)
+            queue = self._waiting.setdefault(parse_lease_id(lease_id)[0], OrderedDict())
+            self._entries[lease_id] = queue[lease_id] = entry
             self._value_count += _count_values(evaluation)
         while len(self._entries) > MAX_HELD_COUNT or self._value_count > MAX_HELD_VALUE_COUNT:
-            self._value_count -= _count_values(self._entries.popitem(last=False)[1].evaluation)
+            queue = self._taken or max(self._waiting.values(), key=len)
+            self._delete_entry(next(iter(queue)))
 
     def take_evaluations(self, request: TakeEvaluations) -> list[Evaluation]:
         if request.min_sum_size < self.min_sum_size:
@@ -67,8 +79,28 @@ class HeldEvaluations:
                 raise LomaraError("conflict", f"the evaluation of {lease_id} is in another mean")
             entries.append(entry)
         for entry in entries:
+            self._dequeue_entry(entry.evaluation.lease)
             entry.mean_id = request.mean_id
+            entry.expiry_time = time.monotonic() + TAKEN_RETENTION_SECONDS
+            self._taken[entry.evaluation.lease] = entry
         return [entry.evaluation for entry in entries]
+
+    def forget_expired(self) -> None:
+        now = time.monotonic()
+        for queue in (self._taken, *self._waiting.values()):
+            while queue and queue[lease_id := next(iter(queue))].expiry_time < now:
+                self._delete_entry(lease_id)
+
+    def _delete_entry(self, lease_id: str) -> None:
+        self._dequeue_entry(lease_id)
+        self._value_count -= _count_values(self._entries.pop(lease_id).evaluation)
+
+    def _dequeue_entry(self, lease_id: str) -> None:
+        if self._taken.pop(lease_id, None) is None:
+            box = parse_lease_id(lease_id)[0]
+            del self._waiting[box][lease_id]
+            if not self._waiting[box]:
+                del self._waiting[box]
 
 
 class MeanReporter:

@@ -1,6 +1,7 @@
 """The deadlines of a gateway's sums: as few as the hold time allows, and in time for the round."""
 
 import math
+from typing import NamedTuple
 
 import xxhash
 
@@ -30,6 +31,11 @@ _ADDITION_HISTORY_BYTES = 4e9
 # is one, it waits at most this many times its upload's duration, and its gateway's part of the
 # spread, since a version reaches all gateways at once. See journal/gateway-hold.md.
 SUPERSEDED_HOLD_FACTOR = 2.0
+
+
+class _Delivery(NamedTuple):
+    real_seconds: float  # The maximum of the job's recent sums.
+    task_keys: tuple[str, ...]
 
 
 def get_send_phase(gateway: str, job: str) -> float:
@@ -85,7 +91,7 @@ class GatewayFlushRule(FlushRule):
         super().__init__(clock, hold_seconds)
         self.deadlines: dict[str, RoundDeadline] = {}
         self._gateway = gateway
-        self._delivery_seconds: dict[str, float] = {}  # Real seconds, by job.
+        self._deliveries: dict[str, _Delivery] = {}  # By job, while a task of it has a deadline.
         self._add_seconds_per_byte = 1 / ADD_BYTES_PER_SECOND
         self._gateway_count = 1
         self._has_other_workers = False  # At this site.
@@ -106,18 +112,26 @@ class GatewayFlushRule(FlushRule):
 
     def forget_expired(self, now: float) -> None:
         super().forget_expired(now)
-        min_time = now - self._max_hold_seconds
-        self._send_times = {key: time for key, time in self._send_times.items() if time > min_time}
+        # A restore sets cluster time back. So can a frame, slightly, since `now` is an estimate.
+        min_time, send_times = now - self._max_hold_seconds, self._send_times.items()
+        self._send_times = {key: min(time, now) for key, time in send_times if time > min_time}
+        self._deliveries = {
+            job: item
+            for job, item in self._deliveries.items()
+            if not self.deadlines.keys().isdisjoint(item.task_keys)
+        }
 
-    def record_delivery(self, job: str, real_seconds: float) -> None:
+    def record_delivery(self, ticket: Ticket, real_seconds: float) -> None:
         """real_seconds is from the end of a sum's addition until it is stored."""
-        previous_seconds = self._delivery_seconds.get(job, 0.0)
-        self._delivery_seconds[job] = max(real_seconds, _DELIVERY_DECAY * previous_seconds)
+        if previous := self._deliveries.get(ticket.job):
+            real_seconds = max(real_seconds, _DELIVERY_DECAY * previous.real_seconds)
+        task_keys = tuple(map(get_task_key, ticket.tasks, ticket.task_ids))
+        self._deliveries[ticket.job] = _Delivery(real_seconds, task_keys)
 
     def _estimate_delivery_seconds(self, ticket: Ticket, waiting_count: int) -> float:
         """Return real seconds, with a margin."""
-        size = ticket.model.size
-        real_seconds = self._delivery_seconds.get(ticket.job, size / INITIAL_BYTES_PER_SECOND)
+        size, delivery = ticket.model.size, self._deliveries.get(ticket.job)
+        real_seconds = delivery.real_seconds if delivery else size / INITIAL_BYTES_PER_SECOND
         real_seconds += (waiting_count + 1) * size * self._add_seconds_per_byte
         return max(MIN_DELIVERY_SECONDS, DELIVERY_MARGIN_FACTOR * real_seconds)
 

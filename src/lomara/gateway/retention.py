@@ -3,6 +3,7 @@
 from typing import NamedTuple
 
 from lomara.aggregator.tickets import Ticket
+from lomara.protocol.identifiers import get_lease_history_id
 from lomara.protocol.values import Blob
 
 _MAX_UNUSED_SECONDS = 86400.0
@@ -12,6 +13,7 @@ class _JobBlobs(NamedTuple):
     """What saves the downloads of a job's later leases."""
 
     task_ids: tuple[str, ...]
+    history_id: int  # A restore sets the version back.
     version: int
     blobs: list[Blob]
     use_time: float
@@ -33,14 +35,20 @@ class RetainedBlobs:
         """Call once the ticket's model is cached. It replaces the job's earlier version."""
         if ticket.patches is None and ticket.frozen is None:
             return
-        held = self._jobs.get(ticket.job)
-        if held and held.task_ids == ticket.task_ids and held.version > ticket.base_version:
+        held, history_id = self._jobs.get(ticket.job), get_lease_history_id(ticket.lease)
+        if (
+            held
+            and (held.task_ids, held.history_id) == (ticket.task_ids, history_id)
+            and held.version > ticket.base_version
+        ):
             return
         self._jobs.pop(ticket.job, None)
         blobs = [] if ticket.frozen is None else [ticket.frozen]
         if ticket.patches is not None:
             blobs += (ticket.model, *(patch.blob for patch in ticket.patches))
-        self._jobs[ticket.job] = _JobBlobs(ticket.task_ids, ticket.base_version, blobs, now)
+        self._jobs[ticket.job] = _JobBlobs(
+            ticket.task_ids, history_id, ticket.base_version, blobs, now
+        )
 
     def list_ids(self, now: float) -> list[str]:
         self._end_times = {key: value for key, value in self._end_times.items() if value > now}

@@ -42,6 +42,7 @@ from lomara.protocol import link
 from lomara.protocol.box import Receipt, Rejection
 from lomara.protocol.errors import RETRYABLE_CODES, LomaraError
 from lomara.protocol.gateways import MAX_SUM_SIZE, needs_dithered_update, needs_native_update
+from lomara.protocol.identifiers import get_lease_history_id
 from lomara.protocol.limits import NormExcess
 from lomara.protocol.sum_members import SumBase, SumMembers, create_sum_base
 from lomara.protocol.tensors import Layout, compute_digest, view_tensors
@@ -357,14 +358,17 @@ class GatewaySumWriter(SumWriter):
     def withdraw_superseded_updates(self, order: link.GrantLeases) -> None:
         """A box has one lease of a job at a time, so its earlier updates are already decided.
 
-        With a lossy encoding it waits for their answers, and a held update's Resolve is withheld.
+        So are all of those before a restore. With a lossy encoding the box waits for their answers,
+        and a held update's Resolve is withheld.
         """
-        terms, boxes = order.terms, {parse_lease_id(item.lease)[0] for item in order.leases}
-        lease_ids = [x for box in boxes for x in self._box_lease_ids.get(box, ())]
-        for ticket in [self._members[x].ticket for x in lease_ids if x in self._members]:
-            is_same_job = (ticket.job, ticket.task_ids) == (terms.job, terms.task_ids)
-            if is_same_job and ticket.base_version < terms.base_versions[0]:
-                self.withdraw_update(ticket.lease)
+        terms = order.terms
+        for item in order.leases:
+            lease_ids = self._box_lease_ids.get(parse_lease_id(item.lease)[0], ())
+            for ticket in [self._members[x].ticket for x in lease_ids if x in self._members]:
+                is_same_job = (ticket.job, ticket.task_ids) == (terms.job, terms.task_ids)
+                is_void = get_lease_history_id(ticket.lease) != get_lease_history_id(item.lease)
+                if is_void or (is_same_job and ticket.base_version < terms.base_versions[0]):
+                    self.withdraw_update(ticket.lease)
 
     def record_reservation(self, order: link.MembersReserved) -> None:
         if order.sum_id in self._reservations:
@@ -442,7 +446,7 @@ class GatewaySumWriter(SumWriter):
         if self._min_sum_size > 1:
             stored.pooled_norm = compute_pooled_norm(batch.updates)
         end_time = time.monotonic()
-        rule.record_delivery(ticket.job, end_time - send_time)
+        rule.record_delivery(ticket, end_time - send_time)
         if end_time - start_time > _SLOW_SUM_SECONDS:
             logger.info(
                 "job %s took %.1f s to add %d updates, and %.1f s to deliver their sum",

@@ -177,6 +177,7 @@ class GatewayWorker(IngestWorker[GatewayContext, GatewaySumWriter]):
         context = self._context
         if context.link.has_quorum:
             self._sums.review_updates()
+            context.evaluations.forget_expired()
             try:
                 await context.models.delete_unused_files()
             except OSError as error:

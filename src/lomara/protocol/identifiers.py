@@ -7,6 +7,8 @@ a name nor a counter identifies anything that outlives those events.
 import hashlib
 import secrets
 
+from lomara.protocol.values import parse_lease_id
+
 # The ID of every task that was submitted before tasks had IDs. No later task gets it, so together
 # with the task's name it is unique too.
 UNASSIGNED_TASK_ID = ""
@@ -30,6 +32,10 @@ def get_history_id(sequence: int) -> int:
     """Return the history that granted the lease with this sequence."""
     quotient = sequence // COUNTER_RANGE
     return quotient if quotient in _HISTORY_IDS else FIRST_HISTORY_ID
+
+
+def get_lease_history_id(lease_id: str) -> int:
+    return get_history_id(parse_lease_id(lease_id)[1])
 
 
 def compute_history_id(cluster_id: str, history_number: int) -> int:

@@ -6,8 +6,8 @@ from typing import Annotated, NamedTuple
 from msgspec import Meta, Struct
 
 from lomara.protocol.gateways import MAX_SUM_SIZE, get_task_key
-from lomara.protocol.identifiers import get_history_id
-from lomara.protocol.values import Digest, Name, parse_lease_id
+from lomara.protocol.identifiers import get_lease_history_id
+from lomara.protocol.values import Digest, Name
 
 
 class SumMembers(Struct, frozen=True):
@@ -43,4 +43,4 @@ def create_sum_base(
     lease_id: str, tasks: Sequence[str], task_ids: Sequence[str], version: int, model_digest: str
 ) -> SumBase:
     keys = tuple(map(get_task_key, tasks, task_ids or [""] * len(tasks)))
-    return SumBase(keys, version, get_history_id(parse_lease_id(lease_id)[1]), model_digest)
+    return SumBase(keys, version, get_lease_history_id(lease_id), model_digest)

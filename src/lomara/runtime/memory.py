@@ -15,6 +15,17 @@ MAX_COLLECTED_BLOCK_COUNT = 500_000
 _GC_THRESHOLDS = (50_000, 20, 100)
 # Only glibc has it, and needs it: free() returns only the end of a heap to the kernel.
 _malloc_trim = getattr(ctypes.CDLL(None), "malloc_trim", None)
+_M_ARENA_MAX = -8  # A parameter of glibc's mallopt.
+
+
+def limit_malloc_arenas() -> None:
+    """Call before any thread starts, so that all allocate from the main arena.
+
+    malloc_trim leaves the end of every other arena resident, so each thread would come to keep
+    the largest block that it has freed. See journal/bugs/bug-K38-server-memory-grows.md.
+    """
+    if _malloc_trim is not None:
+        ctypes.CDLL(None).mallopt(_M_ARENA_MAX, 1)
 
 
 def tune_collector() -> None:

@@ -14,7 +14,7 @@ import uvloop
 from lomara.protocol.errors import LomaraError
 from lomara.runtime.event_loop import EventLoop
 from lomara.runtime.logs import configure_logging
-from lomara.runtime.memory import reclaim_memory_periodically, tune_collector
+from lomara.runtime.memory import limit_malloc_arenas, reclaim_memory_periodically, tune_collector
 from lomara.runtime.version import get_version
 
 logger = logging.getLogger(__name__)
@@ -33,11 +33,12 @@ def raise_priority(niceness: int) -> None:
 
 
 def tune_process() -> None:
-    """Raise the descriptor limit to the hard limit and make garbage collections rare."""
+    """Raise the descriptor limit to the hard limit, and tune the collector and the allocator."""
     _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     soft_limit = _MAX_DESCRIPTOR_LIMIT if hard_limit == resource.RLIM_INFINITY else hard_limit
     resource.setrlimit(resource.RLIMIT_NOFILE, (soft_limit, hard_limit))
     tune_collector()
+    limit_malloc_arenas()
 
 
 def run_process(name: str, main: Callable[[], Coroutine[Any, Any, object]]) -> None:

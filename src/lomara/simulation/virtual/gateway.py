@@ -161,7 +161,7 @@ class VirtualGateway:
         batch, ticket, size, start_time = subject
         if self.is_running:
             self._centre.ingress_bytes += size
-            self._rule.record_delivery(ticket.job, time - start_time)
+            self._rule.record_delivery(ticket, time - start_time)
             blob = self._centre.create_blob(ticket.model.size)
             origin = link.SumOrigin(ticket.model.id, ticket.task_ids)
             report = link.SumStored(blob, batch.updates, origin)
