@@ -18,7 +18,7 @@ def context(tmp_path, monkeypatch):
     return TaskContext(task="first", base_version=4, config={"adam.rate": 0.5}, **fields)
 
 
-def create_trainer(calls, has_records):
+def create_trainer(calls, has_records, sample_count=1):
     from flwr.app import Message, MetricRecord, RecordDict
     from flwr.clientapp import ClientApp
     from support.flower_apps import PositionalClient
@@ -33,7 +33,7 @@ def create_trainer(calls, has_records):
     def create_reply(message, context):
         content = {
             "arrays": message.content["arrays"],
-            "metrics": MetricRecord({"num-examples": 1}),
+            "metrics": MetricRecord({"num-examples": sample_count}),
         }
         return Message(RecordDict(content), reply_to=message)
 
@@ -84,3 +84,13 @@ def test_replaced_defaults_apply_to_the_next_lease(context, tmp_path):
     trainer.train(Model(weight=np.zeros(2)), context)
 
     assert [call[2].run_config["epochs"] for call in calls] == [1, 2]
+
+
+@pytest.mark.parametrize("sample_count", [3, 3.0, 1.9, 0.25])
+def test_weight_is_the_exact_number_of_examples(context, sample_count):
+    trainer, model = create_trainer([], True, sample_count), Model(weight=np.zeros(2))
+
+    counts = [run(model, context).sample_count for run in (trainer.train, trainer.evaluate)]
+
+    assert counts == [sample_count] * 2
+    assert not any(isinstance(count, float) for count in counts)

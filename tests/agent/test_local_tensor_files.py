@@ -150,3 +150,13 @@ def test_result_may_omit_local_tensors_only_if_it_trained_them_in_place(
         nullcontext() if is_trained_in_place else pytest.raises(WorkError, match="invalid_tensors")
     ):
         frozen.restore_placeholders({})
+
+
+def test_empty_local_tensor_is_saved_and_loaded(tmp_path):
+    tensors, local_path = {"head": np.ones(0, np.float32)}, tmp_path / "local"
+    (path := tmp_path / "frozen").write_bytes(serialize_tensors(tensors))
+    frozen = FrozenTensors(str(path), {"head"}, local_path)
+    frozen.restore_placeholders(frozen.load_trainer_tensors())
+    frozen.write_local_tensors(local_path)
+
+    assert FrozenTensors(str(path), {"head"}, local_path).tensors["head"].shape == (0,)

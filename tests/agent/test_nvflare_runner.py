@@ -119,6 +119,21 @@ flare.send(flare.FLModel(params=params, meta=meta))
 
 
 @pytest.mark.parametrize(
+    "statement", ["result.meta['initial_metrics'] = 0.5", "result.metrics = 0.5"]
+)
+def test_metric_without_a_name_is_skipped(tmp_path, statement):
+    source = f"""
+result = flare.FLModel(params={{"weight": flare.receive().params["weight"] + 1}}, meta={{}})
+{statement}
+flare.send(result)
+"""
+
+    result = train_model(create_runner(tmp_path, source), tmp_path)
+
+    assert (result.model["weight"], dict(result.scalars)) == (1, {})
+
+
+@pytest.mark.parametrize(
     "value",
     [
         *(0, -3, None, True, False, "12", "text", [4], math.nan, math.inf, 10**400, 7, 7.0),

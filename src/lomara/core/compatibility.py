@@ -168,6 +168,11 @@ def drops_keyframe_on_failure(state: ClusterState) -> bool:
     return _has_version_5(state)
 
 
+def omits_pending_settings(state: ClusterState) -> bool:
+    """Whether a job's definition lacks the `config` and `tensor_order` of pending changes."""
+    return _has_version_5(state)
+
+
 def resumes_complete_tasks(state: ClusterState) -> bool:
     """Whether a cancelled task that has its last version resumes, to be evaluated."""
     return _has_version_5(state)

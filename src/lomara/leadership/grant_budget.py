@@ -1,7 +1,7 @@
 """Limits the bytes of settings that grants carry. A worker encodes them again for each box."""
 
 from lomara.core.state import ClusterState, Job
-from lomara.core.tasks.spec_limits import measure_job_settings
+from lomara.core.tasks.spec_limits import measure_grant_settings
 from lomara.protocol.tasks import TaskSpec
 
 FREE_SETTINGS_BYTES = 16 * 1024  # These cost less than the rest of a lease.
@@ -34,6 +34,6 @@ class GrantBudget:
         if entry is None or entry[0] is not job.spec:
             if len(self._sizes) > 2 * len(self._state.jobs):
                 self._sizes.clear()
-            size = measure_job_settings(self._state, job)
+            size = measure_grant_settings(self._state, job)
             entry = self._sizes[job.name] = job.spec, size if size > FREE_SETTINGS_BYTES else 0
         return entry[1]

@@ -198,7 +198,7 @@ class _LeaseClientAPI(_SingleTaskClientAPI):
 
     def send(self, model: FLModel, clear_cache: bool = True) -> None:
         # As NVFlare's server receives it, which also finds metrics in `meta`.
-        sent = FLModelUtils.from_shareable(FLModelUtils.to_shareable(copy.copy(model)))
+        sent = FLModelUtils.from_shareable(FLModelUtils.to_shareable(_omit_unnamed_metric(model)))
         result = ScriptResult(
             _convert_params(sent.params or {}) if self._request.task_name == TRAIN_TASK else {},
             sent.params_type == ParamsType.DIFF,
@@ -217,6 +217,17 @@ class _LeaseClientAPI(_SingleTaskClientAPI):
         params = copy.copy(model)
         params.update({name: np.array(model[name]) for name in model})
         return params
+
+
+def _omit_unnamed_metric(model: FLModel) -> FLModel:
+    """Return a copy. A script may send a plain number, which from_shareable would refuse."""
+    model = copy.copy(model)
+    model.meta = dict(model.meta or {})
+    if not isinstance(model.metrics, dict):
+        model.metrics = None
+    if not isinstance(model.meta.get(FLMetaKey.INITIAL_METRICS), dict):
+        model.meta.pop(FLMetaKey.INITIAL_METRICS, None)
+    return model
 
 
 def _convert_params(params: Mapping[str, Any]) -> dict[str, Array]:

@@ -4,6 +4,7 @@ from collections.abc import Collection, Mapping, Sequence
 from typing import Any
 
 import msgspec
+from msgspec.structs import replace
 
 from lomara.protocol.api import TaskChange
 from lomara.protocol.errors import LomaraError
@@ -23,7 +24,7 @@ def apply_patch(
 
     The patch may also change free_keys, which are otherwise fixed.
     """
-    table = msgspec.to_builtins(spec)
+    table = msgspec.to_builtins(replace(spec, config={}))  # Its present values may be large.
     if patch.get("trainer") or patch.get("bundle"):
         table["trainer"] = table["bundle"] = None
     source = f"task {spec.name!r}"
@@ -44,7 +45,13 @@ def apply_patch(
         )
     if changed.weight != spec.weight and "weight" not in free_keys:
         raise LomaraError("invalid", f"{source}: set key `weight` with `lomara weight task`")
-    return changed
+    config_patch = patch.get("config", {})
+    if config_patch is None:
+        return changed
+    config = spec.config | changed.config
+    for key in config_patch.keys() - changed.config.keys():
+        config.pop(key, None)
+    return replace(changed, config=config)
 
 
 def apply_change(spec: TaskSpec, change: TaskChange) -> TaskSpec:

@@ -9,6 +9,7 @@ import time
 import tomllib
 import uuid
 from collections.abc import Callable, Mapping
+from fractions import Fraction
 from pathlib import Path
 from typing import Any, Self, cast
 
@@ -152,10 +153,11 @@ class _RecordTrainer:
                 raise create_order_error("a mod of the app compares arrays by position") from error
             raise
 
-    def _read_metrics(self, reply: RecordDict) -> tuple[int, dict[str, float]]:
+    def _read_metrics(self, reply: RecordDict) -> tuple[int | Fraction, dict[str, float]]:
         (metrics,) = reply.metric_records.values()
         numbers = _select_numbers(metrics)
-        return int(numbers.pop(_SAMPLE_COUNT_KEY)), numbers
+        count = numbers.pop(_SAMPLE_COUNT_KEY)  # Flower's FedAvg also weights by a fraction.
+        return int(count) if count == int(count) else Fraction(count), numbers
 
 
 class _ModelRecord(ArrayRecord):

@@ -58,7 +58,7 @@ class FrozenTensors:
         for name, original in self.tensors.items():
             array = trained.get(name, self._received.get(name, original))
             if name in self._local_names:
-                if array.shape != PLACEHOLDER_SHAPE:
+                if array.shape != PLACEHOLDER_SHAPE or original.shape == PLACEHOLDER_SHAPE:
                     self._trained_locals[name] = _convert_local_tensor(name, array, original)
             elif array.shape != PLACEHOLDER_SHAPE and not _is_unchanged(array, original):
                 error = WorkError(FROZEN_TENSOR_ERROR)

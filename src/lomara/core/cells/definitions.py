@@ -2,11 +2,13 @@
 
 from collections.abc import Iterable
 
+from msgspec.structs import replace
+
 from lomara.core.blobs import get_blob
 from lomara.core.cells.messages import JobDefinition, JobsChanged, TaskDefinition, VersionDefinition
 from lomara.core.cells.outbox import send_message
 from lomara.core.cells.state import Medians
-from lomara.core.compatibility import has_evaluation_record
+from lomara.core.compatibility import has_evaluation_record, omits_pending_settings
 from lomara.core.evaluations.record import list_requested_numbers
 from lomara.core.evaluations.version_4.ranking import is_open
 from lomara.core.jobs.demand import get_latest_version
@@ -15,6 +17,9 @@ from lomara.core.jobs.inputs import find_unreadable_inputs
 from lomara.core.state import ClusterState, Job, Task, Version
 from lomara.core.tasks.frozen import get_frozen_blob_id
 from lomara.core.tasks.retention import list_versions
+from lomara.protocol.api import TaskChange
+
+_LARGE_KEYS = ("config", "tensor_order")
 
 
 def send_definitions(
@@ -40,6 +45,16 @@ def _define_version(
     return VersionDefinition(version.number, model_id, version.has_deleted_results)
 
 
+def _define_pending_changes(state: ClusterState, task: Task) -> list[TaskChange]:
+    """A cell reads only their limits and sites. It gets the rest with the spec that they make."""
+    if not omits_pending_settings(state):
+        return task.pending_changes
+    return [
+        replace(change, changes={x: y for x, y in change.changes.items() if x not in _LARGE_KEYS})
+        for change in task.pending_changes
+    ]
+
+
 def _define_task(state: ClusterState, task: Task) -> TaskDefinition:
     model_id = task.versions[-1].model_id
     assert model_id is not None
@@ -53,7 +68,7 @@ def _define_task(state: ClusterState, task: Task) -> TaskDefinition:
         info=task.info,
         status=task.status,
         submit_time=task.submit_time,
-        pending_changes=task.pending_changes,
+        pending_changes=_define_pending_changes(state, task),
         model_id=model_id,
         earlier_versions=[_define_version(state, task, x, numbers) for x in earlier_versions],
         panel_revision=task.panel.revision,

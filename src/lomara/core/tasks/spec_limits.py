@@ -20,6 +20,8 @@ from lomara.protocol.tensors.normalization import needs_known_statistics
 MAX_SETTINGS_BYTES = 3_500_000
 _CONFIG_INTEGERS = range(-(2**63), 2**64)  # Those of MessagePack.
 
+_ValueSizes = dict[int, tuple[object, int]]  # By id(): the value itself, and its bytes.
+
 
 def check_submission_limits(state: ClusterState, spec: TaskSpec, info: ModelInfo) -> None:
     _check_integers(spec)
@@ -116,6 +118,12 @@ def check_settings_size(task_name: str, byte_count: int) -> None:
         )
 
 
+def measure_grant_settings(state: ClusterState, job: Job) -> int:
+    """Like measure_job_settings, without the pending changes."""
+    tasks = (state.tasks[name] for name in job.tasks)
+    return sum(_measure_settings(task.spec, task.info, []) for task in tasks)
+
+
 def measure_job_settings(state: ClusterState, job: Job) -> int:
     tasks = (state.tasks[name] for name in job.tasks)
     return sum(_measure_settings(task.spec, task.info, task.pending_changes) for task in tasks)
@@ -126,13 +134,20 @@ def _measure_settings(spec: TaskSpec, info: ModelInfo, changes: Sequence[TaskCha
     patterns = (spec.head_tensors, spec.optimizer.buffer_tensors)
     statistics = (info.mean_tensors, info.variance_tensors)
     specs = accumulate(changes, apply_change, initial=spec)
-    config_bytes = max(map(_measure_changeable_settings, specs))
+    sizes: _ValueSizes = {}
+    config_bytes = max(_measure_changeable_settings(item, sizes) for item in specs)
     return config_bytes + len(msgspec.json.encode((patterns, statistics)))
 
 
-def _measure_changeable_settings(spec: TaskSpec) -> int:
+def _measure_changeable_settings(spec: TaskSpec, sizes: _ValueSizes) -> int:
+    """Successive specs share the arrays that they keep, so `sizes` saves encoding them again."""
     order_bytes = len(msgspec.json.encode(spec.tensor_order)) if spec.tensor_order else 0
-    return len(msgspec.json.encode(spec.config)) + order_bytes
+    arrays = {key: value for key, value in spec.config.items() if type(value) is list}
+    for array in arrays.values():
+        if id(array) not in sizes:
+            sizes[id(array)] = array, len(msgspec.json.encode(array))
+    skeleton = msgspec.json.encode(spec.config | dict.fromkeys(arrays, 0))
+    return len(skeleton) + sum(sizes[id(array)][1] - 1 for array in arrays.values()) + order_bytes
 
 
 def _check_integers(spec: TaskSpec) -> None:
