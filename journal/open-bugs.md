@@ -23,6 +23,7 @@ and "Proof" that the journal shows two cases that no rule can tell apart, or a b
 | 16.43 | A keyframe zeroes deviations that are scattered among weights | `aggregation/test_tensor_scales.py::test_keyframe_keeps_a_single_deviation_among_weights` | Proof |
 | 16.81 | Many limits at once, or a flood of evaluations, cost other tenants' receipts | `leadership/test_many_tasks.py::test_plan_executes_few_lines_for_a_task_without_boxes`; none for the evaluations | Yes, for ended tasks; no, for running ones and evaluations |
 | 16.76 | Sites that enrol later exceed the limit on stored arrays | `api/test_stored_arrays.py::test_sites_that_enrol_later_cannot_exceed_the_limit` | On paper |
+| 16.112 | An agent of the first release empties `state_directory` | None; it needs that agent | On paper |
 | 7.89 | Rounds exceed `target_updates` | `scheduling/test_share.py::test_max_leases_keeps_rounds_near_target_updates` | Yes |
 | 7.122 | A hung dataset inside the lease's own stops bundles | `agent/test_file_faults.py::test_bundle_trains_while_another_dataset_hangs` | Yes, for datasets elsewhere |
 | 7.133 | `target_updates` costs a share | `scheduling/test_early_seals.py::test_surplus_of_a_task_with_target_updates_yields_to_another_share` | Yes |

@@ -7,4 +7,5 @@ A regression of this round's fix for the work of merged members' heads. No relea
 - **Cause:** The signature covers the encoded updates, and the leader encodes them again. `MemberWeight` had gained a field. Its `omit_defaults` was assumed to drop that, but has no effect on an array.
 - **Fix:** A member without the new field is signed without it. No other structure relied on that option. Thirteen other arrays have grown since 0.5.0, and by reading, none is encoded again to be compared.
 - **Test:** `compatibility/test_sum_signatures.py` has the signature that 0.5.0 computes.
+- **Real run:** No link ended, and every task advanced.
 - **Cost:** None measured.

@@ -5,4 +5,5 @@
 - **Cause:** A certificate ends one lifetime after the issuer's present time, and its holder saved it unread.
 - **Fix:** An agent, a gateway and `user renew` keep the present certificate if the new one ends sooner and within a day. The first two try again each minute.
 - **Test:** `security/test_certificates.py::test_renewal_from_a_clock_that_is_behind_keeps_a_valid_certificate`.
+- **Real run:** The script passes once it waits for the new warning in place of the old one.
 - **Cost:** None. Earlier agents are not protected, because the issuer does not know when the caller's certificate ends.
