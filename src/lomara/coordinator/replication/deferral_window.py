@@ -9,6 +9,7 @@ MAX_WAIT_SECONDS = 0.1  # A frame that waits longer shows a leader that gets les
 # Of the period. However busy the leader is, the deferred reports may take this much.
 MIN_DEFERRED_FRACTION = 0.08
 DECREASE_FACTOR = 0.7
+BACKLOG_DECREASE_FACTOR = 0.35  # A flood starts with a window that is 50 times too large.
 GROWTH_FACTOR = 1.15
 MIN_WINDOW_BYTES = 64  # Any window admits one report.
 
@@ -48,8 +49,9 @@ class DeferralWindow:
             return
         is_busy = self._has_backlog or cpu_time - self._start_cpu_time > MAX_CPU_FRACTION * seconds
         if is_busy and self._deferred_seconds > MIN_DEFERRED_FRACTION * seconds:
+            factor = BACKLOG_DECREASE_FACTOR if self._has_backlog else DECREASE_FACTOR
             # No link has used more than all of them, so the first decrease already binds.
-            window_bytes = DECREASE_FACTOR * min(self._window_bytes, self._deferred_bytes)
+            window_bytes = factor * min(self._window_bytes, self._deferred_bytes)
         else:
             window_bytes = GROWTH_FACTOR * self._window_bytes
         self._window_bytes = min(max(window_bytes, MIN_WINDOW_BYTES), MAX_DEFERRED_WINDOW_BYTES)
