@@ -33,6 +33,7 @@ A file describes the commit that it names, and [the docs](../docs/architecture.m
 - [Admission, and a slow leader](admission.md)
 - [Reads that grow with the state](bounded-reads.md)
 - [An index of the active jobs](active-jobs.md)
+- [Evaluations get the time that other work leaves](evaluation-window.md)
 - [Headroom on separate machines](headroom.md)
 - [Scale](scale.md)
 - [Figures from before compression and cells](figures-9d0441e.md)

@@ -50,3 +50,24 @@ Neither run repeated the collapse to 7%, in which the leader had only 40% of a c
 
 After the change, `Scheduler._refresh` has 23% of the leader's samples, the search of idle boxes 15%, the review of the rounds 13% and the clock 8%. All grow with the running tasks.
 The scheduler's sample every 10 s, a compaction's result, a scan for repairs and a cell's reports still visit the ended tasks' jobs.
+
+## Spacing the refreshes
+
+With over 256 running jobs, a refresh skips those that no online box offers. It updates an asynchronous job eight times in a lease or a round, and at least every 5 s.
+The sample every 10 s, and each new solution, still update all. Up to 256 jobs, every decision is as before.
+
+| Figure | Before | After |
+| --- | --- | --- |
+| Lines in 3 s of planning, for a task without boxes | 1,342 | 538 |
+| CPU seconds of three simulations with 300 tasks | 66, 62 and 63 | 54, 59 and 57 |
+| Their worst shares | 0.941, 0.939 and 0.943 | 0.939, 0.937 and 0.943 |
+| Their mean worst shares | 0.989, 0.990 and 0.991 | 0.989, 0.991 and 0.991 |
+| `_refresh` in the leader's samples, with 1,990 tasks and reads | 18% | 15% |
+| Another tenant's receipts in that run | 110 of 115 | 100 of 115 |
+| The cores' use in that run | 61 to 72% | 67 to 79% |
+
+So the real runs, one of each, show no gain in receipts, and the second misses 90%. A task was paused and resumed every 5 s in them, which restarts the plan and updates every job.
+They lost their receipts in gaps of up to 7 and 9 s, whose cause is not established.
+
+The remaining lines are mostly the clock's and the reviews'. An index of the jobs that time cannot change would skip them, but `advance_round` had only 3% of the samples,
+and one missed invalidation would make replicas differ. It was not built.

@@ -51,7 +51,7 @@ So the target of 80% holds at four times the capacity, and is missed at twenty t
 | --- | --- | --- | --- | --- | --- |
 | 1,000, about twelve times the capacity | 162 | 45% | 113 of 150 | 1.5 s | 93%, after 75 s of serial cancellations |
 
-The coordinators stayed under 270 MB. The cause was not established. A run at three times the capacity reached its own timeout without a result.
+The coordinators stayed under 270 MB. The cause was [found later](evaluation-window.md). A run at three times the capacity reached its own timeout without a result.
 
 ## The limits at once: missed
 

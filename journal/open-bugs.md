@@ -21,7 +21,7 @@ and "Proof" that the journal shows two cases that no rule can tell apart, or a b
 | 16.24 | Small slices get no finer step if 256 of them do not change | `aggregation/test_slice_scales.py::test_small_columns_keep_their_signal_among_inactive_ones` | Yes |
 | 16.24 | A large tensor's patch delays slices that are over 100,000 times smaller | `aggregation/test_slice_scales.py::test_patch_of_a_large_tensor_keeps_rows_that_are_a_million_times_smaller` | Yes |
 | 16.43 | A keyframe zeroes deviations that are scattered among weights | `aggregation/test_tensor_scales.py::test_keyframe_keeps_a_single_deviation_among_weights` | Proof |
-| 16.81 | Many limits at once, or a flood of evaluations, cost other tenants' receipts | `leadership/test_many_tasks.py::test_plan_executes_few_lines_for_a_task_without_boxes`; none for the evaluations | Yes, for ended tasks; no, for running ones and evaluations |
+| 16.81 | About 2,000 running tasks with many reads cost other tenants' receipts | `leadership/test_many_tasks.py::test_plan_executes_few_lines_for_a_task_without_boxes` | Yes |
 | 16.76 | Sites that enrol later exceed the limit on stored arrays | `api/test_stored_arrays.py::test_sites_that_enrol_later_cannot_exceed_the_limit` | On paper |
 | 16.112 | An agent of the first release empties `state_directory` | None; it needs that agent | On paper |
 | 7.89 | Rounds exceed `target_updates` | `scheduling/test_share.py::test_max_leases_keeps_rounds_near_target_updates` | Yes |

@@ -9,8 +9,19 @@ Narrowed, and still open.
 - **Fix:** Those passes use an [index of the active jobs](../active-jobs.md), and a publication finds its job by name.
 - **Tests:** `leadership/test_many_tasks.py` counts executed lines. The deterministic runs and the state machine's scenarios compare the index with a scan.
 - **Cost:** Two dictionaries in each replica. Nothing stored or sent changes.
-- **Open:**
-  - Every running task costs the leader time in each pass, even one without boxes. `test_plan_executes_few_lines_for_a_task_without_boxes` is the strict xfail. No fix was built, because skipping or spacing those visits changes decisions.
-  - With reads, another tenant still kept only 82% of its receipts, and the target is 90%.
-  - The flood of evaluations was neither profiled nor repeated.
-  - In the run after the fix, on full cores, 20 of the 23 statuses that were not refused named no leader, without an election. The cause is not established. A follower forgets its leader after one failed read of the log, in `Driver._follow`.
+
+A flood of evaluations had a cause of its own.
+
+- **Symptom:** Training kept 54% of its receipts, and another tenant 61 to 80%.
+- **Cause:** Nothing limited the leader's time for evaluations, and other reports waited behind them.
+- **Fix:** A [window](../evaluation-window.md) gives them the time that other work leaves, and tenants take turns. Training keeps 92 to 97%, and the other tenant at least 93%.
+- **Tests:** `api/test_deferral_window.py`, `api/test_worker_link.py::test_busy_leader_takes_few_evaluations_at_once_and_awaits_the_rest` and `aggregator/test_report_queue.py`.
+- **Cost:** A trailing field of `OrderFrame`. The flood takes 1.6 times as long by itself, and 3 to 4 times beside heavy training.
+
+These parts are open.
+
+- Every running task costs the leader time in each step of the clock and each review. [Spacing the refreshes](../active-jobs.md#spacing-the-refreshes) removed 60% of the lines for a task without boxes.
+  `test_plan_executes_few_lines_for_a_task_without_boxes` is the strict xfail.
+- With 1,990 running tasks and reads, another tenant kept 82 to 96% of its receipts in single runs, and the target is 90%.
+
+The statuses without a leader in those runs were probably [16.89](bug-16.89-follower-forgets-leader-after-a-slow-read.md).
