@@ -26,6 +26,7 @@ from lomara.coordinator.api.accountant import plan_budget
 from lomara.coordinator.api.arrivals import ARRIVAL_TIME_KEY
 from lomara.coordinator.api.calls import Envelope
 from lomara.coordinator.api.forwarding import FORWARDING_PATH, LeaderForwarder
+from lomara.coordinator.api.inspection import run_inspection
 from lomara.coordinator.api.operations import blobs as blob_operations
 from lomara.coordinator.api.operations.blobs import BlobLocation, StorageTargets
 from lomara.coordinator.api.pacing import create_flow
@@ -199,8 +200,8 @@ class BlobTransfers:
         self, identity: Identity | None, spec: TaskSpec, model: mmap.mmap
     ) -> SubmitTask:
         """Store the submitted bytes, unless the metadata must record an order or the ties."""
-        layout = await asyncio.to_thread(parse_layout, model)
-        metadata = await asyncio.to_thread(create_initial_metadata, layout, spec.tensor_order)
+        layout = await run_inspection(model, parse_layout, model)
+        metadata = await run_inspection(model, create_initial_metadata, layout, spec.tensor_order)
         if spec.frozen_tensors or spec.local_tensors:
             command = await self._store_model_parts(identity, spec, model, metadata.entries)
         elif metadata.entries == layout.metadata:
@@ -216,11 +217,12 @@ class BlobTransfers:
     ) -> SubmitTask:
         """Store the frozen tensors and the rest as two blobs."""
         layout = parse_layout(model)
-        parts = await asyncio.to_thread(
-            plan_model_parts, layout, metadata, spec.frozen_tensors, spec.local_tensors
+        parts = await run_inspection(
+            model, plan_model_parts, layout, metadata, spec.frozen_tensors, spec.local_tensors
         )
+        whole_layout = await run_inspection(model, create_whole_layout, parts)
         async with (
-            self._spool_model(_read_file(create_whole_layout(parts), model)) as whole,
+            self._spool_model(_read_file(whole_layout, model)) as whole,
             self._spool_model(_read_file(parts.stored, model)) as stored,
             self._spool_model(_read_file(parts.frozen, model)) as frozen,
         ):
@@ -247,7 +249,7 @@ class BlobTransfers:
         model: mmap.mmap,
         whole_model: mmap.mmap | None = None,
     ) -> SubmitTask:
-        info = await asyncio.to_thread(describe_model, model, spec, whole_model)
+        info = await run_inspection(model, describe_model, model, spec, whole_model)
         if spec.privacy is not None:
             info.privacy = await asyncio.to_thread(plan_budget, spec.privacy, spec.max_versions)
         with memoryview(model) as view:
@@ -471,14 +473,14 @@ def _write_chunk(file: IO[bytes], chunk: bytes) -> None:
 
 
 async def _read_with_metadata(model: mmap.mmap, metadata: dict[str, str]) -> AsyncIterator[bytes]:
-    async for chunk in _read_parts(await asyncio.to_thread(replace_metadata, model, metadata)):
+    async for chunk in _read_parts(await run_inspection(model, replace_metadata, model, metadata)):
         yield chunk
 
 
 async def _read_file(layout: Layout, model: mmap.mmap) -> AsyncIterator[bytes]:
     """Yield a file of `layout` with the tensors of `model`."""
     async for chunk in _read_parts(
-        await asyncio.to_thread(list, iterate_file_parts(layout, model))
+        await run_inspection(model, list, iterate_file_parts(layout, model))
     ):
         yield chunk
 

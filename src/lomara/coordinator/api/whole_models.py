@@ -1,9 +1,9 @@
 """Joins the streams of a stored model and of its frozen tensors into the file that users pull."""
 
-import asyncio
 from collections.abc import AsyncGenerator
 from contextlib import aclosing
 
+from lomara.coordinator.api.inspection import run_inspection
 from lomara.protocol.tensors import Layout
 from lomara.protocol.tensors.frozen import ModelParts, create_whole_layout
 from lomara.protocol.tensors.layout import get_header_size, parse_header
@@ -32,7 +32,7 @@ class _Reader:
             header += await self.read_part(size - len(header))
             if len(header) == _HEADER_LENGTH_BYTES:
                 size = get_header_size(header)
-        return await asyncio.to_thread(parse_header, bytes(header))
+        return await run_inspection(header, parse_header, bytes(header))
 
 
 async def join_model_parts(stored_chunks: Chunks, frozen_chunks: Chunks) -> Chunks:
@@ -40,7 +40,7 @@ async def join_model_parts(stored_chunks: Chunks, frozen_chunks: Chunks) -> Chun
     async with aclosing(stored_chunks), aclosing(frozen_chunks):
         stored, frozen = _Reader(stored_chunks), _Reader(frozen_chunks)
         parts = ModelParts(await stored.read_layout(), await frozen.read_layout())
-        layout = await asyncio.to_thread(create_whole_layout, parts)
+        layout = await run_inspection(parts.stored.header, create_whole_layout, parts)
         chunk = bytearray(layout.header)
         for name, entry in layout.tensors.items():
             reader = frozen if name in parts.frozen.tensors else stored
