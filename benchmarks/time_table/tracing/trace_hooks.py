@@ -200,7 +200,10 @@ def install_aggregator_hooks(output: TextIO) -> None:
 
     def describe_order(aggregator, order):
         size = order.inputs.model.size if hasattr(order, "inputs") else 0
-        return {"type": type(order).__name__, "size": size}
+        fields = {"type": type(order).__name__, "size": size}
+        if getattr(order, "is_urgent", False):
+            return fields | {"part": (order.inputs.job, len(order.inputs.sums))}
+        return fields
 
     def describe_round(aggregator, order, worker_names=None):
         inputs, state = order.inputs, order.optimizer_state
@@ -257,7 +260,7 @@ def install_coordinator_hooks(output: TextIO) -> None:
     from lomara.coordinator.replication.term import Term
     from lomara.core.commands import ApplyReports, PublishRound
     from lomara.leadership.controller import Controller
-    from lomara.protocol.link import AggregateRound, RoundAggregated
+    from lomara.protocol.link import AggregateRound, CompactSums, RoundAggregated
 
     trace_span(output, Term, "_commit_batch", "commit", lambda term, epoch, index: {"epoch": epoch})
     trace_activity(ReplicatedLog, "append", "peer")
@@ -287,6 +290,30 @@ def install_coordinator_hooks(output: TextIO) -> None:
                 late_seconds = state.clock.to_real_seconds(state.time - due_time)
                 item = (job.sealed_round.id, job.name, round(late_seconds, 3))
                 span.fields.setdefault("ordered", []).append(item)
+        return commands, orders
+
+    part_stages: dict[str, tuple[int, object]] = {}  # By job name, with the round's serial.
+
+    @wrap_method(Controller, "take_output")
+    def record_parts(original, controller):
+        """Note each step of a cell's part, and in the root the cells that a round still awaits."""
+        commands, orders = original(controller)
+        state, steps = controller.state, []
+        for job in state.list_active_jobs():
+            if sealed := job.sealed_round:
+                stage = "sent" if sealed.is_sent else "sealed"
+                item = (sealed.serial, sealed.awaited_cells if state.is_root else stage)
+                if part_stages.get(job.name) != item:
+                    part_stages[job.name] = item
+                    steps.append((job.name, *item))
+        for worker_name, items in orders.items():
+            for order in items:
+                if type(order) is CompactSums and order.is_urgent:
+                    job = state.jobs.get(order.inputs.job)
+                    if job and job.sealed_round:
+                        steps.append((job.name, job.sealed_round.serial, f"to {worker_name}"))
+        if steps and (span := find_span("commit")):
+            span.fields["parts"] = steps
         return commands, orders
 
 

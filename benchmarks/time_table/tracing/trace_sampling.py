@@ -18,7 +18,9 @@ def is_lease_sampled(lease_id: str) -> bool:
 
 
 def is_span_sampled(fields: dict[str, Any]) -> bool:
-    """Every round and commit is sampled, and every sum that has an update of a sampled box."""
+    """Every round, part and commit is sampled, and every sum with an update of a sampled box."""
+    if "part" in fields:
+        return True
     if "lease" in fields:
         return is_lease_sampled(fields["lease"])
     if "leases" in fields:
