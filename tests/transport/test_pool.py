@@ -19,7 +19,7 @@ class SerialServer:
         self.attempt_count = 0
         self.answers = asyncio.Event()
         self._handshake_seconds = handshake_seconds
-        self._handshake_lock = asyncio.Lock()
+        self.handshake_lock = asyncio.Lock()
         monkeypatch.setattr(pool, "open_stream", self._open_stream)
         monkeypatch.setattr(pool, "Connection", lambda stream: mock.Mock(stream=stream))
         monkeypatch.setattr(pool, "receive_reply", self._receive_reply)
@@ -32,7 +32,7 @@ class SerialServer:
 
     async def _open_stream(self, *arguments):
         self.attempt_count += 1
-        async with self._handshake_lock:
+        async with self.handshake_lock:
             await asyncio.sleep(self._handshake_seconds)
         return mock.Mock()
 
@@ -89,3 +89,62 @@ async def test_cancelled_requests_do_not_block_the_others(monkeypatch, cancelled
     del requests[cancelled]
 
     assert await asyncio.wait_for(asyncio.gather(*requests), 30) == [Stored()] * len(requests)
+
+
+async def run_ready_callbacks():
+    for _ in range(20):
+        await asyncio.sleep(0)
+
+
+async def start_request_behind_stalled_handshake(server):
+    """Return the only connection, which is in use, and a request whose handshake has begun."""
+    server.answers.set()
+    connection, _ = await server.pool.send_request("worker:1", Query(""))
+    await server.handshake_lock.acquire()
+    (request,) = server.start_requests(1)
+    await run_ready_callbacks()
+    assert server.attempt_count == 2
+    return connection, request
+
+
+async def test_request_takes_a_connection_that_is_released_during_its_handshake(monkeypatch):
+    server = SerialServer(monkeypatch, 0)
+    connection, request = await start_request_behind_stalled_handshake(server)
+
+    server.pool.release(connection)
+    await run_ready_callbacks()
+
+    assert request.done()
+    assert request.result() == Stored()
+    server.handshake_lock.release()
+    await run_ready_callbacks()
+    assert len(server.pool.list_transports()) == 2  # The next burst needs no handshake.
+
+
+async def test_request_waits_again_if_another_takes_the_released_connection(monkeypatch):
+    server = SerialServer(monkeypatch, 0)
+    connection, request = await start_request_behind_stalled_handshake(server)
+
+    server.pool.release(connection)
+    assert (await server.pool.send_request("worker:1", Query("")))[0] is connection
+    await run_ready_callbacks()
+    assert not request.done()
+    server.pool.release(connection)
+    await run_ready_callbacks()
+
+    assert request.done()
+    server.pool.close()
+
+
+async def test_close_cancels_a_handshake_that_no_request_awaits(monkeypatch):
+    server = SerialServer(monkeypatch, 0)
+    connection, request = await start_request_behind_stalled_handshake(server)
+    server.pool.release(connection)
+    await run_ready_callbacks()
+    assert request.done()
+
+    server.pool.close()
+    server.handshake_lock.release()
+    await run_ready_callbacks()
+
+    assert server.pool.list_transports() == []

@@ -8,6 +8,7 @@ from collections import deque
 from collections.abc import Callable, Iterator
 from contextlib import AbstractAsyncContextManager, contextmanager, nullcontext, suppress
 from dataclasses import dataclass, field
+from functools import partial
 from typing import TypeVar
 
 import msgspec
@@ -52,19 +53,23 @@ def expect_reply(reply: AnyReply, expected_type: type[_Expected]) -> _Expected:
     return reply
 
 
+def _wake_first_waiter(waiters: deque[asyncio.Future[None]]) -> bool:
+    while waiters:
+        if not (waiter := waiters.popleft()).done():
+            waiter.set_result(None)
+            return True
+    return False
+
+
 @dataclass
 class _ConnectQueue:
     """The connection attempts to one address, and the requests that wait behind them."""
 
     attempt_count: int = 0
     waiters: deque[asyncio.Future[None]] = field(default_factory=deque)
+    # The requests that have an attempt of their own, and so are older than `waiters`.
+    connecting_waiters: deque[asyncio.Future[None]] = field(default_factory=deque)
     progress_time: float = -math.inf  # When the last handshake or request there was complete.
-
-    def wake_waiter(self) -> None:
-        while self.waiters:
-            if not (waiter := self.waiters.popleft()).done():
-                waiter.set_result(None)
-                return
 
 
 class ConnectionPool:
@@ -76,6 +81,8 @@ class ConnectionPool:
 
     While an address has max_attempt_count attempts, a request waits for one to end, or for an idle
     connection. A burst would otherwise queue so many handshakes at a busy server that all time out.
+    With such a limit, a request also takes a connection that is released during its own attempt,
+    because a busy server answers its established connections first.
     """
 
     def __init__(
@@ -102,6 +109,7 @@ class ConnectionPool:
         # The address and the time of the last use, least recently used first.
         self._idle: dict[Connection, tuple[str, float]] = {}
         self._active: dict[Connection, str] = {}
+        self._spare_attempts: set[asyncio.Task[Connection]] = set()  # No request awaits them.
 
     async def send_request(
         self,
@@ -135,6 +143,8 @@ class ConnectionPool:
 
     async def _acquire_connection(self, address: str) -> Connection:
         """Return a new or a just released connection. Time out if no request there progresses."""
+        if self._max_attempt_count == math.inf:
+            return await self._connect(address, self.timeout_seconds)
         queue = self._queues.setdefault(address, _ConnectQueue())
         start_time, timeout_seconds = time.monotonic(), self.timeout_seconds
         try:
@@ -148,17 +158,56 @@ class ConnectionPool:
                 if (timeout_seconds := self.timeout_seconds - silent_seconds) <= 0:
                     raise TimeoutError(f"no connection to {address} in {self.timeout_seconds:g} s")
             queue.attempt_count += 1
-            try:
-                connection = await self._connect(address, timeout_seconds)
-            finally:
-                queue.attempt_count -= 1
-            queue.progress_time = time.monotonic()
-            return connection
         finally:
-            if queue.attempt_count < self._max_attempt_count:
-                queue.wake_waiter()
-            if not (queue.attempt_count or queue.waiters) and self._queues.get(address) is queue:
-                del self._queues[address]
+            self._advance_queue(address, queue)
+        attempt = asyncio.create_task(self._connect(address, timeout_seconds))
+        attempt.add_done_callback(partial(self._finish_attempt, address, queue))
+        try:
+            while not attempt.done():
+                queue.connecting_waiters.append(waiter := attempt.get_loop().create_future())
+                try:
+                    await asyncio.wait([attempt, waiter], return_when=asyncio.FIRST_COMPLETED)
+                finally:
+                    with suppress(ValueError):  # A release has removed it.
+                        queue.connecting_waiters.remove(waiter)
+                if not attempt.done() and (idle := self._take_idle_connection(address, start_time)):
+                    self._keep_attempt(address, attempt)
+                    return idle
+        except asyncio.CancelledError:
+            attempt.cancel()
+            self._keep_attempt(address, attempt)  # It may have just succeeded.
+            raise
+        return attempt.result()
+
+    def _finish_attempt(
+        self, address: str, queue: _ConnectQueue, attempt: asyncio.Task[Connection]
+    ) -> None:
+        queue.attempt_count -= 1
+        if not attempt.cancelled() and attempt.exception() is None:
+            queue.progress_time = time.monotonic()
+        self._advance_queue(address, queue)
+
+    def _advance_queue(self, address: str, queue: _ConnectQueue) -> None:
+        if queue.attempt_count < self._max_attempt_count:
+            _wake_first_waiter(queue.waiters)
+        if not (queue.attempt_count or queue.waiters) and self._queues.get(address) is queue:
+            del self._queues[address]
+
+    def _keep_attempt(self, address: str, attempt: asyncio.Task[Connection]) -> None:
+        """Its connection becomes idle, unless the pool is closed before."""
+
+        def store_connection(attempt: asyncio.Task[Connection]) -> None:
+            is_needed = attempt in self._spare_attempts
+            self._spare_attempts.discard(attempt)
+            if attempt.cancelled() or attempt.exception():
+                return
+            if is_needed:
+                self._add_idle_connection(address, attempt.result())
+            else:
+                attempt.result().abort()
+
+        self._spare_attempts.add(attempt)
+        attempt.add_done_callback(store_connection)
 
     @contextmanager
     def use(self, connection: Connection) -> Iterator[None]:
@@ -184,6 +233,8 @@ class ConnectionPool:
         """Abort every connection, idle or in use. The pool remains usable."""
         for connection in (*self._idle, *self._active):
             connection.abort()
+        while self._spare_attempts:
+            self._spare_attempts.pop().cancel()
         self._idle.clear()
         self._active.clear()
 
@@ -192,12 +243,15 @@ class ConnectionPool:
         address = self._active.pop(connection, None)
         if isinstance(connection.stream, Channel):
             connection.stream.finish()
-        if address is None or not connection.is_open:
-            return
+        if address is not None and connection.is_open:
+            self._add_idle_connection(address, connection)
+
+    def _add_idle_connection(self, address: str, connection: Connection) -> None:
         self._idle[connection] = (address, now := time.monotonic())
         if queue := self._queues.get(address):
             queue.progress_time = now
-            queue.wake_waiter()
+            if not _wake_first_waiter(queue.connecting_waiters):
+                _wake_first_waiter(queue.waiters)
         while len(self._idle) > self._max_idle_count:
             oldest, (_, use_time) = next(iter(self._idle.items()))
             if now < use_time + _RECENT_USE_SECONDS:
