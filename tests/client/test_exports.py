@@ -109,6 +109,17 @@ def test_export_keeps_the_steps_that_the_cluster_has_dropped(tmp_path):
 
 
 @pytest.mark.slow
+def test_mlflow_export_names_a_file_that_is_no_database(tmp_path, monkeypatch):
+    pytest.importorskip("mlflow")
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setattr("time.sleep", lambda seconds: None)  # MLflow retries for minutes.
+    (path := tmp_path / "notes.db").write_text("This file is no SQLite database.")
+
+    with pytest.raises(LomaraError, match=r"MLflow: .*not a database"):
+        create_client_with_versions([0]).export_mlflow("study", f"sqlite:///{path}")
+
+
+@pytest.mark.slow
 def test_mlflow_export_keeps_the_steps_that_the_cluster_has_dropped(tmp_path, monkeypatch):
     mlflow = pytest.importorskip("mlflow")
     monkeypatch.chdir(tmp_path)

@@ -57,6 +57,7 @@ def test_scale_must_be_positive(value):
         ('tenant = "pathology"', 'tenant = "nobody"', "tenant is nobody"),
         ('name = "nodule"', 'name = "pneumonia"', "pneumonia is used 2 times"),
         ('dataset = "xray"', 'dataset = "xray"\nmerge_family = "f"', "update_mb differs"),
+        ('dataset = "xray"', 'dataset = "xray"\nsites = ["a", "!b"]', "pneumonia: key `sites`"),
         ("[fleet]", EVENT + 'action = "wipe"\ntarget = "minority"\n[fleet]', "target is minority"),
         ("[fleet]", EVENT + 'action = "disconnect"\ntarget = "sites"\n[fleet]', "fraction is req"),
     ],

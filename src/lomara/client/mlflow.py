@@ -27,6 +27,7 @@ def write_run(
     """Replace the task's earlier export, whose metrics and parameters MLflow cannot change."""
     try:
         import mlflow
+        from sqlalchemy.exc import DBAPIError
     except ImportError as error:
         message = "the export needs MLflow: install the extra `lomara[mlflow]`"
         raise LomaraError("invalid", message) from error
@@ -64,6 +65,8 @@ def write_run(
             client.delete_run(run.info.run_id)
     except mlflow.MlflowException as error:
         raise LomaraError("unavailable", f"MLflow: {error.message}") from error
+    except DBAPIError as error:  # MLflow passes these on while it opens its database.
+        raise LomaraError("unavailable", f"MLflow: {error.orig}") from error
     return run_id
 
 

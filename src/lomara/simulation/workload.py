@@ -409,6 +409,10 @@ def _validate_task(workload: Workload, task: WorkloadTask) -> None:
                     f"{label}: {key} differs from that of {first.name}, "
                     f"which is also in merge_family {task.merge_family}",
                 )
+    try:
+        create_task_spec(workload, task)
+    except ValueError as error:
+        raise LomaraError("invalid", f"{label}: {error}") from None
 
 
 def _validate_event(workload: Workload, label: str, event: WorkloadEvent) -> None:
