@@ -11,6 +11,7 @@ from support.agents import run_agent
 from support.gateways import submit_task
 from support.policies import write_policy
 from support.proxies import run_proxy
+from support.scripted_trainers import install_trainer
 from support.waiting import wait_until
 
 from lomara.config import NODE_FILE_NAME, NodeSettings
@@ -100,3 +101,29 @@ def test_boxes_move_to_a_new_gateway_and_back_unless_their_policy_forbids_it(
 
     manifests = [client.get_manifest("moving", number) for number in versions]
     assert {item.lease.partition(":")[0] for one in manifests for item in one.updates} == {"free"}
+
+
+ZEROING_TRAINER = """
+def train(model, context):
+    return TrainResult({"weight": 0 * model["weight"]}, 1, work_fraction=0.5)
+"""
+
+
+def test_dithered_update_is_accepted_whatever_its_values(client, start_gateway, tmp_path):
+    """base + delta is -base, which is on the grid of bfloat16 as in an undithered update."""
+    model = {"weight": np.random.default_rng(0).uniform(0.5, 1, 1024).astype(ml_dtypes.bfloat16)}
+    gateway = start_gateway("zero", min_sum_size=2)
+    token = client.admin.create_site_token("zero").token
+    with contextlib.ExitStack() as stack:
+        for index in range(2):
+            (directory := tmp_path / f"zero-{index}").mkdir()
+            datasets = {"zero": {"path": "samples.txt"}}
+            path = install_trainer(directory, ZEROING_TRAINER, datasets=datasets)
+            stack.enter_context(run_agent(path, token))
+        wait_until(lambda: gateway.get_status().box_count == 2)
+        fields = {"min_updates": 2, "target_updates": 2, "min_work_fraction": 0.25, **QUICK}
+        submit_task(client, "zero", model, **fields)
+
+        assert [item.number for item in client.watch_task("zero", timeout_seconds=90)] == [1]
+
+    assert np.abs(client.pull_model("zero").to_numpy()["weight"].astype(np.float32)).max() < 1e-6

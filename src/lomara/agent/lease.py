@@ -478,6 +478,7 @@ class Lease:
             grant.ticket, size, update.digest, update.sample_count, update.scalars, update.affinity
         )
         request.member_sample_counts = update.member_sample_counts
+        request.is_dithered = update.is_dithered
         request.confirms_sum = context.has_min_sum_size and context.host.sum_ledger is not None
         if grant.work_bounds:
             request.work_fraction = update.work_fraction or 1.0

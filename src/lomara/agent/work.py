@@ -52,6 +52,7 @@ class Update:
     record: UploadRecord | None = None  # None: the update ends with its process.
     work_fraction: float | None = None  # The work that an elastic lease reports.
     is_work_fixed: bool = False  # Its trainer cannot change the amount once it has started.
+    is_dithered: bool = False  # As in an Upload.
 
     @property
     def size(self) -> int:

@@ -227,11 +227,12 @@ class SumWriter:
         digest: str,
         update: Update,
         confirms_sum: bool = False,
+        is_dithered: bool = False,
     ) -> Receipt | Rejection | None:
         """Return the answer, or None if the update could not be stored. The slot is then free.
 
-        Raises LomaraError if the chunks of a `quantized` update are invalid. confirms_sum is as in
-        its Upload, and matters only to a gateway.
+        Raises LomaraError if the chunks of a `quantized` update are invalid. confirms_sum and
+        is_dithered are as in its Upload, and matter only to a gateway.
         """
         answer = asyncio.get_running_loop().create_future()
         self._members[ticket.lease] = SpooledUpdate(ticket, layout, slot, digest, answer)

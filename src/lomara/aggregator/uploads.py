@@ -514,7 +514,13 @@ class UploadReceiver:
             norm = await self._validate_body(upload, request, layout)
             update = create_update(ticket, request, norm)
             answer = await self._sums.commit_update(
-                ticket, layout, upload.slot, upload.digest, update, request.confirms_sum
+                ticket,
+                layout,
+                upload.slot,
+                upload.digest,
+                update,
+                request.confirms_sum,
+                request.is_dithered,
             )
             if answer is None:
                 answer = await asyncio.shield(context.resolver.resolve_lease(ticket.lease))

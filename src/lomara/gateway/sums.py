@@ -223,6 +223,7 @@ class GatewaySumWriter(SumWriter):
         digest: str,
         update: link.Update,
         confirms_sum: bool = False,
+        is_dithered: bool = False,
     ) -> Receipt | Rejection | None:
         """A cancellation leaves the update on disk for the next process."""
         lease_id = ticket.lease
@@ -237,6 +238,7 @@ class GatewaySumWriter(SumWriter):
         )
         upload.member_sample_counts = update.member_sample_counts
         upload.work_fraction, upload.confirms_sum = update.work_fraction, confirms_sum
+        upload.is_dithered = is_dithered and ticket.is_dithered
         try:
             await self._threads.run(
                 self._held.save_update, UpdateRecord(1, lease_id, upload, layout.header), slot
@@ -247,8 +249,11 @@ class GatewaySumWriter(SumWriter):
         try:
             if needs_native_update(ticket.encoding, self._min_sum_size):
                 self.check_ticket(ticket)  # A restored update was first checked without deadlines.
-            if needs_dithered_update(ticket.encoding, self._min_sum_size) and (
-                ticket.is_dithered or self._gateway_rule.forces_native_updates(ticket)
+            # The values cannot show a dither that the box has clipped or divided afterwards.
+            if (
+                not upload.is_dithered
+                and needs_dithered_update(ticket.encoding, self._min_sum_size)
+                and (ticket.is_dithered or self._gateway_rule.forces_native_updates(ticket))
             ):
                 await self._check_dither(ticket, slot)
         except (LomaraError, OSError):

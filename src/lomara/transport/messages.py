@@ -69,6 +69,7 @@ class Upload(Request, tag="upload", omit_defaults=True):
     member_sample_counts: MemberSampleCounts | None = None
     work_fraction: PositiveFloat = 1.0  # The local work done. Only for a grant with `work_bounds`.
     confirms_sum: bool = False  # With min_sum_size: no sum has it before a PollSum confirms that.
+    is_dithered: bool = False  # The box followed the grant's is_dithered, which 0.5.0 never sets.
 
 
 class Query(Request, tag="query"):

@@ -42,6 +42,7 @@ class _SavedUpload(msgspec.Struct):
     member_error_type: str | None
     work_fraction: float | None = None
     is_work_fixed: bool = False
+    is_dithered: bool = False
 
 
 class _UploadFiles:
@@ -113,6 +114,7 @@ def save_upload(
         result.member_error_type,
         update.work_fraction,
         update.is_work_fixed,
+        update.is_dithered,
     )
     files.mark_upload_start(saved)
     update.record = _UploadFiles(files, saved)
@@ -132,6 +134,7 @@ def load_upload(files: LeaseFiles, get_policy: Callable[[], Policy]) -> Restored
     update = Update([content], saved.digest, saved.sample_count, saved.scalars, saved.affinity)
     update.member_sample_counts = saved.member_sample_counts
     update.work_fraction, update.is_work_fixed = saved.work_fraction, saved.is_work_fixed
+    update.is_dithered = saved.is_dithered
     update.record = _UploadFiles(files, saved)
     is_sent_inline = (files.directory / _SENT_INLINE_FILE_NAME).exists()
     return RestoredUpload(

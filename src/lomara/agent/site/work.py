@@ -176,10 +176,12 @@ class TrainerWork:
             await asyncio.to_thread(self._check_stream, self._grant.quantization.max_bytes)
         else:
             self._check_header()
-        result.update = self._load_update(summary)
+        update = self._load_update(summary)
         if (privacy := self._grant.privacy) is not None:
             result = WorkResult()
-            result.update = await asyncio.to_thread(self._clip_update, summary, privacy.clip_norm)
+            update = await asyncio.to_thread(self._clip_update, summary, privacy.clip_norm)
+        update.is_dithered = summary.is_dithered and self._grant.is_dithered
+        result.update = update
         if self._local_files and summary.sample_count:
             await asyncio.to_thread(self._local_files.stage_output)
         self._check_source()

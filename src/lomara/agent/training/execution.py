@@ -318,6 +318,7 @@ class Execution:
             work_fraction if self._work_fractions else None,
             self._is_work_fixed,
             self._base_scalar_tasks,
+            request.is_dithered,
         )
 
     def _convert_affinity(self, result: MergedResult) -> list[list[float]] | None:

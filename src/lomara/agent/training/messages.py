@@ -64,6 +64,7 @@ class UpdateSummary(Struct):
     work_fraction: PositiveFloat | None = None  # The divisor of its deltas, if any.
     is_work_fixed: bool = False  # The trainer did not follow its work limit.
     base_scalar_tasks: list[Name] = []  # Those whose result has_base_scalars.
+    is_dithered: bool = False  # An interpreter of 0.5.0 ignores the request's.
 
 
 class EvaluationSummary(Struct):

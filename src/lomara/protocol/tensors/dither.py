@@ -6,7 +6,7 @@ be narrower than the dtype that they are stored in. See journal/sum-confirmation
 """
 
 from collections import defaultdict
-from collections.abc import Container, Mapping
+from collections.abc import Mapping
 from functools import cache
 from typing import Any, NamedTuple
 
@@ -46,8 +46,6 @@ _MIN_EVIDENCE_BITS = 32
 # A delta that is larger than its result by more than this factor has rounded away the result's last
 # bits, and with them the noise.
 _MAX_CANCELLATION_FACTOR = 64
-# It changes a delta of one bfloat16 spacing by a float32 spacing of its value.
-_OFF_GRID_FACTOR = 1 - 2**-16
 
 
 class Dither(NamedTuple):
@@ -103,21 +101,6 @@ def find_undithered_dtype(
     return min(dtypes, key=_GRID_DTYPES.index, default=None)
 
 
-def scale_deltas_off_grid(
-    base: Mapping[str, Array], deltas: Mapping[str, Array], statistic_names: Container[str]
-) -> None:
-    """Change a dithered update's deltas in place, only if find_undithered_dtype would reject them.
-
-    Exact values get no noise. So if a tensor is set to 0, and its delta is divided by a
-    work_fraction such as 0.5, base + delta lies on the grid of the base.
-    """
-    if find_undithered_dtype(base, deltas) is None:
-        return
-    for name, values in base.items():
-        if name not in statistic_names and not is_integer(DTYPE_NAMES[values.dtype.name]):
-            np.multiply(deltas[name], _OFF_GRID_FACTOR, out=deltas[name])
-
-
 def _sample_values(base: Array, tensor: Array, is_delta: bool) -> Array:
     """Return changed values of the first block that has any. Integer tensors have none.
 
@@ -142,7 +125,6 @@ def _sample_values(base: Array, tensor: Array, is_delta: bool) -> Array:
                 if is_delta:
                     min_magnitudes = np.abs(values[indices]) / _MAX_CANCELLATION_FACTOR
                     sample[(sample != 0) & (np.abs(sample) < min_magnitudes)] = np.nan
-                    sample[sample == initial[indices]] = np.nan  # The delta is rounded away.
                 return sample
     return np.zeros(0, np.float32)
 

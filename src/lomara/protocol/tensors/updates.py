@@ -13,7 +13,7 @@ import numpy as np
 
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.tasks import Encoding
-from lomara.protocol.tensors.dither import create_dither, scale_deltas_off_grid
+from lomara.protocol.tensors.dither import create_dither
 from lomara.protocol.tensors.dtypes import (
     DTYPES,
     Array,
@@ -188,8 +188,6 @@ def encode_update(
                     )
                 if name in next_residual:
                     next_residual[name][elements] = delta - decoded.astype(delta.dtype, copy=False)
-    if dither and work_fraction != 1:
-        scale_deltas_off_grid(view_tensors(model), view_tensors(output), statistic_names)
     return EncodedUpdate(output, next_residual)
 
 
