@@ -14,3 +14,4 @@ Every 30 s each worker recorded its containers' lengths, its objects by type and
   Once idle, the containers held only what the three running tasks and the bounded caches explain. No whole hour has run with the fix.
 - **Structures that did grow with history:** one delivery time for each job that ever sent a sum, which now ends with its tasks, and [held evaluations](bug-16.93-held-evaluations-never-freed.md). The recent answers, send times, retained blobs and interrupted uploads end by time, and the layouts at 1,024.
 - **Tests:** `tests/runtime/test_memory.py`, whose heap grew by 16 MB before, and `tests/gateway/test_retained_state.py`.
+- **Cost:** Threads share one allocator lock. `bench ingest` with updates of 2 MB, alternately on an overloaded machine, took 7.0, 6.8 and 6.6 CPU seconds for each GB before, and 6.7, 6.8 and 7.3 after.
