@@ -41,6 +41,7 @@ A file describes the commit that it names, and [the docs](../docs/architecture.m
 - [Where the time goes](where-the-time-goes.md)
 - [Where the time goes in `national`](where-the-time-goes-national.md)
 - [The centre at full size, after the changes for speed and overload](full-size-after.md)
+- [`national` at full size, after the redesigns of quotas, active jobs and reads](full-size-final.md)
 - [A large sum avoids a backlog](sum-backlog.md)
 - [Bursts of sums on full links](sum-bursts.md)
 

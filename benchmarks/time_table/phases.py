@@ -210,5 +210,5 @@ def iterate_server_phases(records: Records) -> Iterator[Phase]:
             if span.type != "AggregateRound":
                 subject = span.job or ("failed" if span.error else "")
                 program = f"a cell's {span.program}" if span.cell else span.program
-                label = f"{program}: {span.type or name}"
+                label = f"{program}: {'part' if span.part else span.type or name}"
                 yield Phase(label, span.end, *span.phases[0][1:], None, span.machine, subject)

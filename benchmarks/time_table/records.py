@@ -32,6 +32,7 @@ class Span(msgspec.Struct, gc=False):
     received: int = 0
     ordered: tuple[tuple[int, str, float], ...] = ()  # Round ID, job, and seconds since it was due.
     sealed: tuple[int, ...] = ()  # The IDs of the rounds that begin to await the cells' parts.
+    part: tuple[str, int] | None = None  # The job and the sum count of a cell's sealed round.
     published: tuple[int, ...] = ()  # Round IDs.
     machine: str = ""
     program: str = ""

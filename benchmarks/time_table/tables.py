@@ -181,6 +181,7 @@ def print_traffic(records: Records, start: float, end: float) -> None:
         for span in records.list_spans(name, start, end):
             # A sum is sampled if any of its updates is.
             weight = 1 / (1 - (1 - 1 / records.sample_interval) ** max(1, len(span.leases)))
+            weight = 1 if span.part else weight
             received[span.type or name] += weight * span.received
             sent[span.type or name] += weight * span.sent
     rows = [
