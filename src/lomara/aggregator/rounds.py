@@ -26,6 +26,7 @@ from lomara.protocol.link import (
     CompactSums,
     ComposeJob,
     JobComposed,
+    MemberSource,
     OrderFailed,
     RoundAggregated,
     RoundInputs,
@@ -34,7 +35,7 @@ from lomara.protocol.link import (
 )
 from lomara.protocol.manifests import encode_manifests
 from lomara.protocol.tasks import Member
-from lomara.protocol.tensors import Buffer, get_update_layout, parse_layout
+from lomara.protocol.tensors import Buffer, compute_digest, get_update_layout, parse_layout
 from lomara.protocol.tensors.declaration import record_orders
 from lomara.protocol.tensors.frozen import describe_whole_model
 from lomara.protocol.tensors.keyframes import create_keyframe
@@ -444,6 +445,16 @@ class RoundAggregator:
         threads = self._context.compute_threads
         extracted = await threads.run(extract_member, model, member, inputs.members)
         return await self._store(extracted, inputs.job)
+
+    async def extract_again(self, blob: Blob, source: MemberSource) -> memoryview:
+        """Return the bytes of a member's version whose copies are all lost."""
+        context, model = self._context, await self._load_model(source.model, source.model.id)
+        data = await context.compute_threads.run(
+            extract_member, model, source.member, source.members
+        )
+        if await context.compute_threads.run(compute_digest, data) != blob.digest:
+            raise LomaraError("corrupt", f"blob {blob.id} is not a part of {source.model.id}")
+        return memoryview(data)
 
     async def _load_model(self, blob: Blob, job_name: str) -> memoryview:
         return await self._context.blobs.load(blob, job_name, is_shared=True)

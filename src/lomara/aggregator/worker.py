@@ -5,6 +5,7 @@ import asyncio
 import time
 import zlib
 from contextlib import AsyncExitStack
+from functools import partial
 from pathlib import Path
 
 from lomara.aggregator.access import Peer
@@ -233,9 +234,10 @@ class Worker(IngestWorker[WorkerContext, HoldingSumWriter]):
                 self._rounds.preparations.prefetch_sum(order)
             case link.PrepareRound():
                 self._rounds.preparations.start_preparation(order)
-            case link.CopyBlob(blob, progress_seconds):
+            case link.CopyBlob(blob, progress_seconds, source):
+                derive = partial(self._rounds.extract_again, blob, source) if source else None
                 with use_priority(TransferPriority.REPAIR):
-                    context.tasks.start(context.blobs.repair_copy(blob, progress_seconds))
+                    context.tasks.start(context.blobs.repair_copy(blob, progress_seconds, derive))
             case link.DeleteBlobs(blob_ids):
                 self._delete_blobs(blob_ids)
             case link.ListBlobs():

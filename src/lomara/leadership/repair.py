@@ -20,6 +20,7 @@ from lomara.protocol.link import (
     CopyProgress,
     CopyStored,
     Inventory,
+    MemberSource,
     Report,
     WorkerInfo,
 )
@@ -106,6 +107,19 @@ def _list_inputs(state: ClusterState, groups: list[CopyGroup]) -> list[StoredBlo
         blob_ids += (item.blob_id for x in list_pending_rounds(job) for item in x.sums)
     blobs = _select_blobs(state, filter(None, reversed(blob_ids)), groups)
     return sorted(blobs, key=_get_creation_time, reverse=True)
+
+
+def _find_member_sources(state: ClusterState) -> dict[str, MemberSource]:
+    """Return by blob ID the unreadable latest versions that a readable merged model contains."""
+    sources, unreadable_ids = {}, state.unreadable_blob_ids
+    for job in state.jobs.values() if unreadable_ids and state.is_root else ():
+        if len(job.tasks) > 1 and job.model_id and job.model_id not in unreadable_ids:
+            for member in job.members:
+                latest = state.tasks[member.task].versions[-1]
+                if latest.number > 0 and latest.model_id in unreadable_ids:
+                    model = get_blob(state, job.model_id)
+                    sources[latest.model_id] = MemberSource(model, member, job.members)
+    return sources
 
 
 def _select_blobs(
@@ -249,13 +263,15 @@ class Repairer:
         def has_capacity(node: str) -> bool:
             return copy_counts[node] < MAX_COPY_COUNT and copy_bytes[node] < MAX_COPY_BYTES
 
-        def order_copy(blob_id: str, targets: list[str]) -> None:
+        def order_copy(
+            blob_id: str, targets: list[str], source: MemberSource | None = None
+        ) -> None:
             self._order_count += 1  # Rotating spreads the copies.
             node = targets[self._order_count % len(targets)]
             # A repeated order goes to the same worker, where it joins the transfer in progress.
             worker_name = rank_workers(blob_id, workers_by_node[node])[0]
             blob = get_blob(state, blob_id)
-            self._orders[worker_name].append(CopyBlob(blob, COPY_PROGRESS_INTERVAL_SECONDS))
+            self._orders[worker_name].append(CopyBlob(blob, COPY_PROGRESS_INTERVAL_SECONDS, source))
             self._copies[blob_id] = _PendingCopy(node, state.get_time_after(COPY_TIMEOUT_SECONDS))
             copy_counts[node] += 1
             copy_bytes[node] += blob.size
@@ -290,6 +306,10 @@ class Repairer:
             targets = exclude_failed_nodes(blob_id, [node for node in file_nodes if node in nodes])
             if targets and blob_id not in self._copies:
                 order_copy(blob_id, targets)
+        for blob_id, source in _find_member_sources(state).items():
+            targets = [node for node in nodes if node in storage_nodes]
+            if targets and blob_id not in self._copies:
+                order_copy(blob_id, targets, source)
         # Unpublished sums and latest models come first, and within each kind the newest.
         inputs = _list_inputs(state, under_replicated)
         blobs = chain(inputs, iterate_blobs(under_replicated), iterate_blobs(unspread))

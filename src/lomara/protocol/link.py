@@ -667,12 +667,21 @@ class ComposeJob(Tagged):
     head_buffer_tensors: HeadPatterns | None = None
 
 
+class MemberSource(Record):
+    """A merged model, from which a member's version can be extracted again."""
+
+    model: Blob
+    member: Member
+    members: list[Member]
+
+
 class CopyBlob(Tagged):
     """Fetch the blob into this node's store unless its file is intact, and report CopyStored."""
 
     blob: Blob
     # Real seconds between CopyProgress reports. None: the leader's release cannot decode them.
     progress_seconds: float | None = None
+    source: MemberSource | None = None  # If no live node has a copy.
 
 
 class DeleteBlobs(Tagged):

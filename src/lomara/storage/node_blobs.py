@@ -9,7 +9,7 @@ import contextlib
 import logging
 import math
 import time
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Awaitable, Callable, Collection, Iterator
 from functools import partial
 from pathlib import Path
 
@@ -322,8 +322,16 @@ class NodeBlobs:
             data = await self._held_loads.run(blob.id, fetch_blob)
         return data
 
-    async def repair_copy(self, blob: Blob, progress_seconds: float | None = None) -> None:
-        """A failure needs no report, because the leader repeats the order."""
+    async def repair_copy(
+        self,
+        blob: Blob,
+        progress_seconds: float | None = None,
+        derive: Callable[[], Awaitable[memoryview]] | None = None,
+    ) -> None:
+        """A failure needs no report, because the leader repeats the order.
+
+        `derive` returns the checked bytes of a blob that no node has.
+        """
         if blob.id in self._repair_ids:
             return
         self._repair_ids.add(blob.id)
@@ -332,7 +340,9 @@ class NodeBlobs:
             async with self._repair_slots:
                 if not await self._has_intact_copy(blob):
                     data = self.memory_cache.get(blob.id)
-                    if data is None:
+                    if data is None and derive:
+                        data = await derive()
+                    elif data is None:
                         data = await self._fetch(blob, blob.id, False, report_progress)
                     await self.write_copy(blob, data)
                     self.memory_cache.remove(blob.id)
