@@ -129,6 +129,17 @@ def test_task_stops_early_on_a_plateau_that_cannot_be_compared():
     assert (find_best_version(task).number, task.stop_version) == (1, 6)
 
 
+@pytest.mark.parametrize(
+    ("offline_boxes", "changes"),
+    [({3: "b"}, {2: NEW_CONFIG}), ({1: "b", 3: "b"}, {1: {"config": {"x": 1}}, 3: NEW_CONFIG})],
+)
+def test_improving_task_does_not_stop_after_consecutive_changes(offline_boxes, changes):
+    losses, offsets = [16, 12, 9, 7, 6, 5.5], {"a": 3, "b": 0, "c": 9}
+    task = run_versions(losses, offsets, offline_boxes, changes, early_stopping_versions=1)
+
+    assert (task.versions[-1].number, task.stop_version) == (5, None)
+
+
 def test_panel_with_other_boxes_for_each_version_finds_the_best_one_and_stops_early():
     losses = [abs(number - 8) + 1 for number in range(16)]
     task = run_versions(losses, *create_churn(len(losses)), {}, early_stopping_versions=3)

@@ -553,6 +553,7 @@ class PoolEstimate(Struct):
     offsets: dict[str, PoolOffset]
     improvement: float = 0.0  # Of the score, since the first version.
     base_improvement: float | None = None  # That before a divergence, until it is reached again.
+    is_plateau: bool = False  # The last step is no improvement, and offsets cannot explain that.
 
 
 class Standing(Struct):

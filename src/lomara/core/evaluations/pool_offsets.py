@@ -79,13 +79,18 @@ def update_estimate(
         )
     if base is None and residual > max_residual:
         base = improvement
+    changes = {x: y for x, y in coefficients.items() if x not in previous.coefficients}
+    changes |= {x: -y for x, y in previous.coefficients.items() if x not in coefficients}
     if math.isfinite(residual) and not is_model_change:
-        offsets = _update_offsets(previous, coefficients, residual, version.number)
+        offsets = _update_offsets(previous, changes, residual, version.number)
     if math.isfinite(step := _compute_step(previous, mean, coefficients, offsets)):
         improvement -= step
     if base is not None and improvement >= base:
         base = None
-    return PoolEstimate(version.number, mean, coefficients, offsets, improvement, base)
+    # The initial variance, since an offset that was learned from one step has absorbed that step.
+    offset_variance = _INITIAL_OFFSET.variance * math.fsum(x * x for x in changes.values())
+    is_plateau = step >= 0 and offset_variance <= version.number - previous.number
+    return PoolEstimate(version.number, mean, coefficients, offsets, improvement, base, is_plateau)
 
 
 def _compute_step(
@@ -100,11 +105,9 @@ def _compute_step(
 
 
 def _update_offsets(
-    previous: PoolEstimate, coefficients: dict[str, float], residual: float, number: int
+    previous: PoolEstimate, changes: dict[str, float], residual: float, number: int
 ) -> dict[str, PoolOffset]:
     """Only the offsets that have entered or left the mean change."""
-    changes = {x: y for x, y in coefficients.items() if x not in previous.coefficients}
-    changes |= {x: -y for x, y in previous.coefficients.items() if x not in coefficients}
     priors = {key: previous.offsets.get(key, _INITIAL_OFFSET) for key in changes}
     total_variance = math.fsum(priors[x].variance * y * y for x, y in changes.items())
     if total_variance < _MAX_VARIANCE_RATIO * (number - previous.number):

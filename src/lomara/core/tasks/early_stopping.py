@@ -47,7 +47,8 @@ def _has_stopped_improving(state: ClusterState, task: Task) -> bool:
     versions = task.versions[max(0, min_number - task.versions[0].number) :]
     measured = filter(record.ranking.is_measured, versions)
     numbers = {version.number for version in measured if version.number < end_number}
-    # Without comparable means, the estimate decides one version later.
-    if (estimate := standing.estimate) and estimate.number in numbers - {min_number}:
+    # Without comparable means, the estimate decides, at least one version later.
+    estimate = standing.estimate
+    if estimate and estimate.is_plateau and estimate.number in numbers - {min_number}:
         return True
     return bool(numbers.difference(record.skipped_numbers, standing.incomparable_numbers))
