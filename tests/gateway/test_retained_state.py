@@ -98,6 +98,19 @@ def test_sum_waits_for_no_lease_of_the_history_before_a_restore():
     assert rule.is_full(ticket.sum_key)
 
 
+def test_sum_waits_for_the_leases_of_two_histories_that_are_both_in_use():
+    """Release 0.5.0 gave each restored cell its own history, which a moved site's boxes keep."""
+    rule = create_rule()
+    tickets = [create_ticket(lease=x) for x in ("moved:1", RESTORED_LEASE_ID)]
+    for ticket in tickets:  # Their grants.
+        rule.expect_update(ticket)
+
+    for ticket in tickets:  # Their transfers.
+        rule.expect_update(ticket)
+
+    assert rule.count_expected_updates(tickets[0].sum_key) == 2
+
+
 @pytest.mark.parametrize(("lease_id", "version"), [("box:2", 100), (RESTORED_LEASE_ID, 5)])
 def test_earlier_version_replaces_the_cached_one_only_after_a_restore(lease_id, version):
     retained = RetainedBlobs(10**6)

@@ -50,13 +50,15 @@ class FlushRule:
         self._expected_counts: Counter[SumKey] = Counter()
         self._box_leases: dict[tuple[SumKey, str], str] = {}  # The expected lease of each box.
         self._due_times: dict[str, float] = {}  # The latest that a ticket has named, by job.
-        self._history_id = FIRST_HISTORY_ID  # Of the latest ticket.
+        # Of all tickets so far. After a restore by 0.5.0, the boxes of one cell can have several.
+        self._restored_history_ids: set[int] = set()
 
     def expect_update(self, ticket: Ticket, now: float = math.inf) -> None:
         """Call when a transfer of the lease starts."""
         box, sequence = parse_lease_id(ticket.lease)
-        if (history_id := get_history_id(sequence)) != self._history_id:
-            self._history_id = history_id
+        history_id = get_history_id(sequence)
+        if history_id != FIRST_HISTORY_ID and history_id not in self._restored_history_ids:
+            self._restored_history_ids.add(history_id)
             self.forget_expired(math.inf)  # A restore ends every lease, and sets the time back.
         if ticket.due_time > self._due_times.get(ticket.job, 0.0):
             self._due_times[ticket.job] = ticket.due_time
