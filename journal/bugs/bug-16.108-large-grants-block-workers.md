@@ -7,4 +7,4 @@
 - **Rejected:** Encoding once for each order leaves the copy and the cipher for each box, and the leader's cost.
 - **Test:** `leadership/test_grant_budget.py`.
 - **Real run:** No session ended. The other tenant got 147 of 169 expected receipts on overloaded cores, with a longest gap of 5 s.
-- **Cost:** A job with 3.4 MB of settings gets about 9 leases a second in each cell, and one with 240 kB 130. The status does not name that limit.
+- **Cost:** A job with 3.4 MB of settings gets about 9 leases a second in each cell, and one with 240 kB 130.

@@ -213,6 +213,8 @@ class Controller:
             share.reason = allocator.describe_limit(job_name)
         elif job_name in self._pools.get_withheld_job_names():
             share.reason = "some boxes wait for their gateways' spools; see `lomara gateways`"
+        elif self._grant_budget.is_limited(job_name):
+            share.reason = self._grant_budget.describe_limit(self.state.jobs[job_name])
         return share
 
     def measure_share(self, task_name: str) -> ShareStatus:
