@@ -6,3 +6,4 @@
 - **Fix:** Loading a workload builds each task's spec. The export reports the database's own message.
 - **Tests:** `simulation/test_workload.py::test_invalid_workload_names_the_cause` and `client/test_exports.py::test_mlflow_export_names_a_file_that_is_no_database`.
 - **Cost:** None.
+- **Follow-up:** The fix imported SQLAlchemy, which no extra declared, so `test_imports.py` failed. The extra `mlflow` now does.
