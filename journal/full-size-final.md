@@ -128,4 +128,6 @@ On two segments, that last change moved no entitlement by more than 1.1 in a mil
 
 The second run's code also ran [the power-loss workload](../docs/performance.md#power-loss) for 900 workload seconds, on three central machines and two of gateways. The leader's machine lost power, then all gateways, and then all five machines together.
 Every promise was kept over 28,762 leases and 83 recomputed versions, with a `worst_share` of 0.960. No node was cut off. The workers and gateways found truncated spool files, so unsynced writes were really lost.
-Two updates that were uploaded just before a power loss got their receipts only in the drain, 512 and 592 workload seconds later, although their boxes stayed online. The cause was not traced.
+Two updates that were uploaded just before a power loss got their receipts only in the drain, 512 and 592 workload seconds later, although their boxes stayed online. Both were published.
+They were updates of 4 MB that ended under 3 s before the loss, and took over 200 s at their box's whole uplink. A repetition of that size gets only the idle uplink, and the boxes' other uploads left 6.6 and 5.4 MB until the receipts.
+That fits a whole repetition, which the last power loss may have set back. The history does not record a repetition's bytes, so it is not proven.

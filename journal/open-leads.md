@@ -6,6 +6,7 @@ The testers, all models, had no time for these. None was repeated with a control
 
 - A reducer stops an aggregation without a report when one of its sums is deleted. A backup delays deletions, so that of a reopened round's part could stop the next aggregation of the same part, which then waits for the order's 60 s.
 - A task that lags because it waits for a gateway's spool may suspend or revoke another task's lease, and then get no grant.
+- Whether a repetition gets a tenth of a busy uplink depends on its whole size, even if its worker has kept most of it. Two [receipts after a power loss](full-size-final.md#power-loss) took over 500 s.
 
 ## From models and simulations
 
@@ -88,6 +89,7 @@ The testers, all models, had no time for these. None was repeated with a control
 - Reproduced and fixed: `submit_tasks(zip(...))` (7.359), a restarted agent that did not wait for earlier receipts, and a [repeated upload that starved](inline-leases.md#a-repetition-that-starved).
 - Reproduced, but no promise covers them: a pulled `Model` cannot be pickled, though its `to_numpy()` can. A first enrolment without a quorum exits; its error names the cause, and needlessly advises a proxy.
 - Reproduced and changed: a paused worker's delay (13.15), and local tensors without a checksum (16.62).
+- Refuted: an `acknowledged_count` of 1,238 against 1,242. The checker compared two successive reads of a task that had not settled, and the first showed 4 open updates.
 - Refuted: frozen bfloat16 tensors that a trainer returns as float16, float32 or float64 pass the check that they are unchanged.
 - No wrong result, by reading: a resumed bundle with a corrupt prefix fails its SHA-256 before it is stored. That costs one lease, and the next downloads it whole.
 - Not reproduced: a coordinator that did not vote within 90 s of `cluster replace` and `cluster add`. In 36 replacements on a loaded machine, some during a demotion, it voted within 4.4 s. Once, another process took an added node's default ports before its start. The same race can stop another test's replacement, so the test now reserves them.

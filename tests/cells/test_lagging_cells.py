@@ -141,6 +141,43 @@ def test_task_is_not_reported_as_cancelled_while_a_cell_may_lease_it(cells):
     assert _has_ended(read_task(cells))
 
 
+@pytest.mark.parametrize("is_stored", [False, True])
+def test_best_of_a_cancelled_task_is_undecided_while_another_cell_may_cause_a_version(
+    cells, is_stored
+):
+    cells.submit(min_updates=1, best_metric="loss")
+    lease = cells.first.grant("d")
+    cells.first.report(link.BoxSent(Release(lease, "uploaded")))
+    cells.apply(commands.ChangeTask("task", "cancel"))
+    if is_stored:
+        cells.first.store_sum(lease)
+    assert read_task(cells).undecided_versions == [1]
+
+    if not is_stored:
+        cells.first.store_sum(lease)
+    cells.publish()
+    assert read_task(cells).undecided_versions == []
+
+
+def test_best_of_a_cancelled_task_is_undecided_until_every_cell_has_reported(cells):
+    cells.submit(min_updates=1, best_metric="loss")
+    cells.first.train("d")
+    cells.root.apply(commands.ChangeTask("task", "cancel"))
+
+    detail = tasks.get_task(create_call(cells.root, b'{"root_only": true}'))
+
+    assert detail.undecided_versions == [1]
+    cells.publish()
+    assert cells.list_versions() == [1, 1, 1]
+
+
+def test_best_of_an_idle_cancelled_task_is_final_after_the_reports(cells):
+    cells.submit(best_metric="loss")
+    cells.apply(commands.ChangeTask("task", "cancel"))
+
+    assert read_task(cells).undecided_versions == []
+
+
 def lose_latest_model(cells):
     """Return two running leases of another cell, whose base version is still readable."""
     info = link.WorkerInfo("node1/0", "node1", "", "", "", 10**9)

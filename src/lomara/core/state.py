@@ -395,6 +395,12 @@ class Job(Struct):
         return max(0, self.spec.min_sites - len(self.open_round.all_sites))
 
     @property
+    def are_other_cells_idle(self) -> bool:
+        """Whether none expected an update after it had applied the job's present definition."""
+        count = self.open_round.remote
+        return count is not None and count.revision == self.revision and not count.expects_updates
+
+    @property
     def leased_model_id(self) -> str | None:
         return self.keyframe_id or self.model_id
 

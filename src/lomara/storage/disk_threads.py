@@ -55,6 +55,7 @@ class DiskThreads:
         self._queued: dict[asyncio.Future[Any], Callable[[], Any]] = {}
         self._running: dict[asyncio.Future[Any], _Step] = {}
         self._timer: asyncio.TimerHandle | None = None
+        self._is_closed = False
 
     @property
     def is_stalled(self) -> bool:
@@ -72,6 +73,8 @@ class DiskThreads:
         **kwargs: _Parameters.kwargs,
     ) -> _Result:
         """Raise TimeoutError if this call stalls, or all of those for which it waits."""
+        if self._is_closed:  # The process is stopping, and `close` has cancelled the queued calls.
+            raise asyncio.CancelledError
         result: asyncio.Future[_Result] = asyncio.get_running_loop().create_future()
         self._queued[result] = partial(function, *args, **kwargs)
         try:
@@ -82,6 +85,7 @@ class DiskThreads:
             del result  # With an exception it would form a reference cycle that holds `args`.
 
     def close(self) -> None:
+        self._is_closed = True
         for result in self._queued:
             result.cancel()
         self._executor.shutdown(wait=False)

@@ -52,7 +52,10 @@ async def accept_link(
         headers = {"Upgrade": "websocket", LINK_VERSION_HEADER: str(LINK_VERSION)}
         return web.Response(status=426, text="this coordinator leads", headers=headers)
     peer, leader = f"{identity.role} {identity.name}", f"node {driver.leader}"
-    await socket.prepare(request)
+    try:
+        await socket.prepare(request)
+    except ConnectionError:  # The peer timed out first, for example during a pause of this process.
+        return web.Response(status=503)
     try:
         message = await socket.receive(HELLO_TIMEOUT_SECONDS)
         if message.type == WSMsgType.BINARY:

@@ -337,6 +337,6 @@ def _may_publish(state: ClusterState, job: Job) -> bool:
     return (
         job.sealed_round is not None
         or current.minimum_time is not None
-        or bool(current.remote and current.remote.expects_updates)
+        or (bool(state.active_cells) and not job.are_other_cells_idle)
         or any(lease.train and lease.decision == "open" for lease in leases)
     )

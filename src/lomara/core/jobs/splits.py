@@ -3,7 +3,6 @@
 from lomara.core.commands import SplitJob
 from lomara.core.jobs.demand import get_open_version
 from lomara.core.jobs.members import count_reported_boxes, list_members_below_minimum
-from lomara.core.rounds.sealing import are_other_cells_idle
 from lomara.core.state import ClusterState, Job
 from lomara.core.updates.unacknowledged import is_minimum_uploaded
 from lomara.protocol.api import Split
@@ -35,7 +34,7 @@ def plan_member_split(state: ClusterState, job: Job) -> SplitJob | None:
         or idle_seconds <= (spec.max_staleness + 2) * spec.round_seconds
         or count_reported_boxes(current) < max(spec.min_updates, current.min_box_count)
         or task.running_count
-        or (state.has_cells and not (state.is_root and are_other_cells_idle(job)))
+        or (state.has_cells and not (state.is_root and job.are_other_cells_idle))
         or is_minimum_uploaded(state, job)
     ):
         return None

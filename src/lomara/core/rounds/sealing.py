@@ -170,7 +170,7 @@ def _is_drained(context: Context, job: Job) -> bool:
     for task in job.tasks:
         if state.tasks[task].status != "cancelled":
             return False
-    if state.active_cells and not are_other_cells_idle(job):
+    if state.active_cells and not job.are_other_cells_idle:
         return False
     # Every step of the clock calls this, so it scans again only when the last scan is used up.
     boxes = context.expected_boxes.setdefault(job.name, [])
@@ -179,12 +179,6 @@ def _is_drained(context: Context, job: Job) -> bool:
     if not boxes:
         boxes += [box for box in job.leases if is_update_expected(state, job, box)]
     return not boxes
-
-
-def are_other_cells_idle(job: Job) -> bool:
-    """Whether none expected an update after it had applied the job's present definition."""
-    count = job.open_round.remote
-    return count is not None and count.revision == job.revision and not count.expects_updates
 
 
 def is_update_expected(state: ClusterState, job: Job, box_name: str) -> bool:

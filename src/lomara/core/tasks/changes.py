@@ -41,7 +41,7 @@ from lomara.core.leases.lifecycle import (
     revoke_lease,
 )
 from lomara.core.leases.shared import iterate_shared_leases
-from lomara.core.rounds.sealing import advance_round, are_other_cells_idle, revoke_unusable_leases
+from lomara.core.rounds.sealing import advance_round, revoke_unusable_leases
 from lomara.core.state import ClusterState, Job, Lease, Task
 from lomara.core.tasks.bundles import check_bundle
 from lomara.core.tasks.count_limits import check_active_count
@@ -192,7 +192,7 @@ def _check_other_cells(
     if not state.active_cells or not can_publish(state, job):
         return
     number, count = get_open_version(state, job), job.open_round.remote
-    is_idle = job.demand == "none" and are_other_cells_idle(job)
+    is_idle = job.demand == "none" and job.are_other_cells_idle
     subject = f"other cells may be adding updates to version {number} of task {spec.name!r}"
     if not is_idle and spec.max_versions is not None and spec.max_versions < number:
         raise LomaraError(

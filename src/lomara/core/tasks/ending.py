@@ -10,7 +10,7 @@ from lomara.core.jobs.demand import (
     get_open_version,
     refresh_demand,
 )
-from lomara.core.rounds.sealing import are_other_cells_idle, revoke_unusable_leases
+from lomara.core.rounds.sealing import revoke_unusable_leases
 from lomara.core.state import ClusterState, Job, Task
 
 
@@ -19,7 +19,7 @@ def find_earliest_end(state: ClusterState, job: Job) -> int:
     current = job.open_round
     may_have_updates = bool(current.entries)
     if state.active_cells:
-        is_idle = job.demand == "none" and are_other_cells_idle(job)
+        is_idle = job.demand == "none" and job.are_other_cells_idle
         may_have_updates |= not is_idle or current.box_count > 0
     return get_open_version(state, job) - (not (may_have_updates and can_publish(state, job)))
 
