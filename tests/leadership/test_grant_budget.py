@@ -34,12 +34,13 @@ def test_large_config_spreads_a_burst_of_grants(config_bytes, max_first_count):
     assert sum(counts) == BOX_COUNT
 
 
-def create_leader_with_configs(config_sizes, box_count):
+def create_leader_with_configs(config_sizes, box_count, keys_by_task=None):
     leader = Leader()
     spec = leader.controller.state.tasks["task"].spec
     leader.controller.apply(ChangeTask("task", "cancel"))
     for name, size in config_sizes.items():
-        task_spec = replace(spec, name=name, tenant=name, config={"text": "x" * size})
+        keys = (keys_by_task or {}).get(name, {})
+        task_spec = replace(spec, name=name, tenant=name, config={"text": "x" * size}, **keys)
         model = Blob(f"0-{name}", "digest", 1000, ["a", "b"])
         leader.controller.apply(SubmitTask(task_spec, ModelInfo(1000, 250, 1.0), model))
     for index in range(box_count):
@@ -73,3 +74,16 @@ def test_share_names_the_budget_as_its_limit():
     assert "`config`" in leader.controller.explain_share("large").reason
     count_grants(leader, 10)
     assert "`config`" not in leader.controller.explain_share("large").reason
+
+
+def test_no_box_stays_idle_for_a_job_without_budget():
+    keys_by_task = {
+        "large": {"train_seconds": 3, "round_seconds": 5, "max_staleness": 100},
+        "other": {"train_seconds": 30, "round_seconds": 30, "max_staleness": 100},
+    }
+    leader = create_leader_with_configs({"large": 3 * 10**6, "other": 100}, 0, keys_by_task)
+
+    for batch_index in range(7):
+        for index in range(BOX_COUNT):
+            leader.join_box(f"box-{batch_index}-{index}")
+        assert count_grants(leader, 1) == BOX_COUNT

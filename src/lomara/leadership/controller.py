@@ -447,7 +447,7 @@ class Controller:
                 continue
             job, box = state.jobs[decision.job], state.boxes[decision.box]
             if not self._grant_budget.has_budget(job):
-                scheduler.defer_job(job)
+                scheduler.throttle_job(job)
                 continue
             upload_worker = self._choose_upload_worker(job, decision)
             if upload_worker is None and self._pools.is_limited_by_site(job, box):

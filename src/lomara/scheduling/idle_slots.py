@@ -66,7 +66,7 @@ def keep_slot_idle(
     name, core, works = box.box.name, job.job, packing.works
     job.waiting_boxes.discard(name)
     value = math.exp(_compute_lag(job, wait_seconds) / policy.LAG_SCALE_SECONDS)
-    if all(work.held or work.value > value for work in works):
+    if job.is_throttled or all(work.held or work.value > value for work in works):
         return packing
     size = (job.count_lease_slots(box.capacity), estimate_fixed_seconds(box, job, 1.0))
     uplink, part = job.declared_uplink or 1e-9, float(not job.declared_uplink)

@@ -128,6 +128,7 @@ class JobState:
         self.update_rate = self.slow_update_rate = 0.0  # Per window, of all and of slow leases.
         self.slow_box_weight = 1.0  # An update from a slow box counts this many times.
         self.is_open = self.is_deferred = False  # It takes another lease now; it was just refused.
+        self.is_throttled = False  # It is deferred by a limit that does not apply to every job.
         self.is_below_limits = False  # It is open, or would be without pacing.
         self.search_count = 0  # The idle boxes that it has yet to examine. -1: all.
         self.waiting_boxes: set[str] = set()  # They keep a slot for its next version.

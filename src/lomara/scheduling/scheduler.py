@@ -1,6 +1,7 @@
 """The scheduler: it follows the state on every replica, and decides leases on the leader."""
 
 import math
+import sys
 from collections import Counter
 from collections.abc import Callable, Iterator
 from itertools import chain, islice
@@ -181,7 +182,7 @@ class Scheduler(SchedulingObserver):
             planner.restart()
         while self._deferred_jobs:
             job = self._deferred_jobs.pop()
-            job.is_deferred = False
+            job.is_deferred = job.is_throttled = False
             self._dispatcher.update_job(job, now)
         if self.has_removed_job:
             return
@@ -200,6 +201,12 @@ class Scheduler(SchedulingObserver):
         state.is_deferred = True
         self._deferred_jobs.append(state)
         self._dispatcher.update_job(state, self.state.time)
+
+    def throttle_job(self, job: Job) -> None:
+        """Like defer_job, but other jobs get the refused box, and no box stays idle for `job`."""
+        self.jobs[job.name].is_throttled = True
+        self.defer_job(job)
+        self.request_substitute(sys.maxsize)
 
     def request_substitute(self, max_upload_bytes: int) -> None:
         """The leader withheld a grant. Decide its box again, for jobs with at most that update."""
