@@ -39,7 +39,7 @@ from lomara.coordinator.api.idempotency import (
     is_request_audited,
     list_refusal_commands,
 )
-from lomara.coordinator.api.pacing import LoopPacer, ReadLimiter, create_flow
+from lomara.coordinator.api.pacing import ActionLimiter, LoopPacer, ReadLimiter, create_flow
 from lomara.coordinator.cells.client import CellClient
 from lomara.coordinator.cells.gathering import (
     CELL_QUERY_NAMES,
@@ -107,6 +107,7 @@ class LeaderForwarder:
         self._cell_waiter = CellWaiter(driver)
         self.pacer = LoopPacer(driver)
         self.read_limiter = ReadLimiter()
+        self._action_limiter = ActionLimiter()
         self.archiver = VersionArchiver(driver, node)
         self._queries = {query.__name__: query for query in queries}
         self._actions = {action.__name__: action for action in actions}
@@ -159,7 +160,7 @@ class LeaderForwarder:
         timeout_seconds = self._node.timing.forwarding_timeout_seconds
         stale_error: LomaraError | None = None
         try:
-            async with asyncio.timeout(timeout_seconds), self._limit_reads(envelope):
+            async with asyncio.timeout(timeout_seconds), self._limit_requests(envelope):
                 is_action = envelope.operation in self._actions
                 if arrival_time and is_action and envelope.start_time is None:
                     start_time = await self.convert_arrival_time(arrival_time)
@@ -186,8 +187,10 @@ class LeaderForwarder:
         is_command = envelope.operation in self._actions or envelope.operation in _COMMAND_QUERIES
         return create_flow(Priority.COMMANDS if is_command else Priority.READS, envelope.identity)
 
-    def _limit_reads(self, envelope: Envelope) -> contextlib.AbstractAsyncContextManager[None]:
+    def _limit_requests(self, envelope: Envelope) -> contextlib.AbstractAsyncContextManager[None]:
         """A read without an identity is the coordinator's own, and may be part of an action."""
+        if envelope.operation in self._actions and not self._driver.is_leader:
+            return self._action_limiter.admit_action(self._get_flow(envelope))
         if envelope.identity and (flow := self._get_flow(envelope)).priority is Priority.READS:
             return self.read_limiter.admit_read(flow)
         return contextlib.nullcontext()

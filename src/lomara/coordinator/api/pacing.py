@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import time
-from collections.abc import AsyncIterator, Iterable
+from collections.abc import AsyncIterator, Callable, Iterable
 from weakref import WeakValueDictionary
 
 from lomara.coordinator.replication.admission import (
@@ -13,12 +13,17 @@ from lomara.coordinator.replication.admission import (
     create_read_timeout_error,
 )
 from lomara.coordinator.replication.driver import Driver
+from lomara.protocol.errors import LomaraError
 from lomara.security.identity import Identity
 
 STEP_SECONDS = 0.01  # Real seconds.
 # Of one flow on one coordinator. Each needs a connection to the leader, and the leader's time even
 # if it is refused there.
 MAX_CONCURRENT_READ_COUNT = 32
+# Likewise on a follower. Thousands would keep the leader in TLS handshakes until each attempt timed
+# out, which closes its connection, so that the retry needs another handshake.
+MAX_FORWARDED_ACTION_COUNT = 64
+MAX_ACTION_WAIT_SECONDS = 3.0  # Real seconds. An agent waits 5 s for its answer.
 _SHARED_ROLES = ("member", "site_admin", "box", "gateway")  # Their scope is a tenant or a site.
 
 
@@ -31,17 +36,44 @@ def create_flow(priority: Priority, identity: Identity | None) -> Flow:
 
 
 @contextlib.asynccontextmanager
-async def _admit_read(lock: asyncio.Lock | asyncio.Semaphore, flow: Flow) -> AsyncIterator[None]:
-    """Hold `lock`, or raise `overloaded` after MAX_READ_WAIT_SECONDS."""
+async def _hold_lock(
+    lock: asyncio.Lock | asyncio.Semaphore, seconds: float, create_error: Callable[[], LomaraError]
+) -> AsyncIterator[None]:
+    """Hold `lock`, or raise create_error() after waiting for `seconds`."""
     try:
-        async with asyncio.timeout(MAX_READ_WAIT_SECONDS):
+        async with asyncio.timeout(seconds):
             await lock.acquire()
     except TimeoutError:
-        raise create_read_timeout_error(flow) from None
+        raise create_error() from None
     try:
         yield
     finally:
         lock.release()
+
+
+def _admit_read(
+    lock: asyncio.Lock | asyncio.Semaphore, flow: Flow
+) -> contextlib.AbstractAsyncContextManager[None]:
+    return _hold_lock(lock, MAX_READ_WAIT_SECONDS, lambda: create_read_timeout_error(flow))
+
+
+def _create_action_timeout_error(flow: Flow) -> LomaraError:
+    return LomaraError(
+        "overloaded",
+        f"the request waited over {MAX_ACTION_WAIT_SECONDS:g} s behind other actions of "
+        f"{flow.name}; retry later, or send fewer at once",
+    )
+
+
+class ActionLimiter:
+    """Keeps a flow's surplus actions at the follower that received them."""
+
+    def __init__(self) -> None:
+        self._semaphores: WeakValueDictionary[Flow, asyncio.Semaphore] = WeakValueDictionary()
+
+    def admit_action(self, flow: Flow) -> contextlib.AbstractAsyncContextManager[None]:
+        lock = self._semaphores.setdefault(flow, asyncio.Semaphore(MAX_FORWARDED_ACTION_COUNT))
+        return _hold_lock(lock, MAX_ACTION_WAIT_SECONDS, lambda: _create_action_timeout_error(flow))
 
 
 class ReadLimiter:
