@@ -15,6 +15,9 @@ The testers, all models, had no time for these. None was repeated with a control
 
 ## Seen once
 
+- On a cluster with one worker, another tenant got no grant for 14 and 18 s in two runs, while two boxes downloaded a model of 2 GiB in turn. The worker's credits are the likely cause; that was not traced.
+- A gateway whose file system was frozen for 50 s logged nothing until the thaw, so its event loop may have been blocked. Its mock boxes moved after their own timeout of 25 s, and no receipt was lost or doubled.
+- Beside a flood of evaluations and after a failover, a finished task lacked evaluations for over 130 s in three runs, one of them before the window of evaluations. By the code, `record_run_time` charges a result's wait at its worker to the box's allowance. Charging the box's own time instead would take that wait from other tasks' shares.
 - The leader changed 10 s after a clock jump of 105 days, on loaded cores.
 - The script of 14.2 gave a share of 0.878 on a loaded machine, where device time was that low before its trigger. A repetition gave 0.93.
 - At each `cell move` of its site, a gateway logs its worker's exit with status 0 as an error.

@@ -1,6 +1,7 @@
 """A schedule of changes costs neither the other cells nor each further change its whole size."""
 
 import msgspec
+import pytest
 from support.cells import Cells
 from support.scenario import Scenario
 
@@ -22,6 +23,15 @@ def test_definition_omits_the_pending_configs_and_keeps_the_limits():
     cells.exchange()
     replica = cells.first.state.tasks["task"]
     assert [x.changes for x in replica.pending_changes] == [{"max_staleness": 1}] * 20
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="16.128: both specs have the config")
+def test_definition_has_the_config_once():
+    cells = Cells()
+    cells.root.submit(config={"array": ARRAY})
+
+    config_bytes = len(msgspec.msgpack.encode(ARRAY))
+    assert round(sum(map(len, cells.root.state.peers[1].outbox)) / config_bytes) == 1
 
 
 def test_change_copies_no_value_that_it_keeps():
