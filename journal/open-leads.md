@@ -99,7 +99,6 @@ The testers, all models, had no time for these. None was repeated with a control
 - Documented in `docs/deployment.md`, and not run: a task cannot continue from a backup that lacks its latest model.
 - With a leader and its standby both paused, a passive follower loaded only after `max_failover_seconds`, and no version appeared for 25 s. A paused process still listens, so its report stays valid.
 - A cell's coordinator that was stopping once logged "Task was destroyed but it is pending" for an HTTP handler, as an error. It had no other effect.
-- `count_histogram` still miscounts a Python list that mixes `datetime64` units, such as 9999-12-31 in days beside a date in nanoseconds. NumPy wraps the far date when it builds the array, before the check of 16.99.
 - In one of five runs with two cells, returning boxes and a killed leader, a node logged a traceback. That log was not kept, and every receipt was in exactly one manifest.
 
 [open-bugs.md](open-bugs.md) lists the confirmed bugs.

@@ -179,3 +179,12 @@ def test_date_beyond_the_other_arguments_unit_is_refused(value_unit, edge_unit):
 def test_list_of_times_with_a_none_is_refused(item):
     with pytest.raises(ValueError, match="expected numbers"):
         metrics.sum_moments([item, None])
+
+
+def test_list_with_a_date_beyond_another_items_unit_is_refused():
+    values = [np.datetime64("2020-01-01", "ns"), np.datetime64("NaT", "D")]
+    edges = np.array(["2021-01-01"], "M8[D]")
+
+    assert metrics.count_histogram([*values, np.datetime64("2022")], edges).tolist() == [1, 1]
+    with pytest.raises(ValueError, match="9999-12-31"):
+        metrics.count_histogram([*values, np.datetime64("9999-12-31")], edges)

@@ -75,6 +75,9 @@ def convert_to_numpy(values: Any) -> NDArray[Any]:
         if str(values.dtype).startswith(("torch.bfloat16", "torch.float8")):
             values = values.float()
     array = np.asarray(values)
+    for row in _list_rows(values) if array.dtype.kind in _TIME_KINDS else ():
+        if (times := np.atleast_1d(np.asarray(row))).dtype.kind in _TIME_KINDS:
+            _check_time_range(times, array.dtype)
     if np.ma.is_masked(values) or (
         array.ndim > 1 and any(map(np.ma.is_masked, _list_rows(values)))
     ):
@@ -127,15 +130,18 @@ def _find_bins(values: NDArray[Any], edges: Floats) -> Counts:
     return np.searchsorted(edges, _convert_to_floats(values), side="right")
 
 
+def _check_time_range(times: NDArray[Any], dtype: np.dtype[Any]) -> None:
+    """NumPy converts to the finest unit, and wraps around a time that is beyond its range."""
+    if (is_lost := (times.astype(dtype).astype(times.dtype) != times) & ~np.isnat(times)).any():
+        raise ValueError(
+            f"{times[is_lost][0]} is beyond the range of {dtype}; convert values and edges "
+            f"to a coarser unit, as with astype('{dtype.kind}8[s]')"
+        )
+
+
 def _find_time_bins(values: NDArray[Any], edges: NDArray[Any]) -> Counts:
-    """NumPy compares in the finer unit, and wraps around a time that is beyond its range."""
-    dtype = np.result_type(values, edges)
     for times in (values, edges):
-        if (is_lost := times.astype(dtype).astype(times.dtype) != times).any():
-            raise ValueError(
-                f"{times[is_lost][0]} is beyond the range of {dtype}; convert values and edges "
-                f"to a coarser unit, as with astype('{dtype.kind}8[s]')"
-            )
+        _check_time_range(times, np.result_type(values, edges))
     return np.searchsorted(edges, values, side="right")
 
 
