@@ -99,3 +99,10 @@ It now waits only for undecided and running leases, because the target's `Welcom
 - A cell that stays down stops every publication. Omitting its part would break a receipt or `max_staleness`.
 - A moving site is idle until its last lease ends.
 - The messages are a part of the log format, so a later format must migrate or drain the outboxes.
+
+## Publishing while an unrelated cell is down
+
+Not built. A task whose `sites` are all in other cells still waits for a cell without a leader.
+Leaving that cell out of `awaited_cells` is the small part. The root seals only once every cell has counted the job's present revision, and it divides quotas and takes medians only from all cells' reports.
+Each version would also stay referenced by the absent cell's outbox until that returns, so storage would grow without a bound. And a site that has moved can leave stale updates behind, so `sites` alone does not show that a cell holds none.
+Every node runs each cell's coordinator, so a cell is down alone only if all of its processes fail while the root's survive.
