@@ -42,6 +42,7 @@ A file describes the commit that it names, and [the docs](../docs/architecture.m
 - [Where the time goes in `national`](where-the-time-goes-national.md)
 - [The centre at full size, after the changes for speed and overload](full-size-after.md)
 - [`national` at full size, after the redesigns of quotas, active jobs and reads](full-size-final.md)
+- [The last runs at full size: three coordinators, a lost zone and power losses](full-size-release.md)
 - [A large sum avoids a backlog](sum-backlog.md)
 - [Bursts of sums on full links](sum-bursts.md)
 
