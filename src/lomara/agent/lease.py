@@ -242,7 +242,13 @@ class Lease:
         resend_update = partial(self._resend_update, request, update)
         # An extension gives the time for a repetition, which min_sum_size forbids.
         outages = None if context.has_min_sum_size else self._outages
-        redelivery = Redelivery(context.connected, lambda: self._deadline, outages, resend_update)
+        redelivery = Redelivery(
+            context.connected,
+            lambda: self._deadline,
+            outages,
+            resend_update,
+            self._is_allowed_address,
+        )
         return await redelivery.wait_for_answer(upload)
 
     async def _resend_update(
@@ -377,6 +383,9 @@ class Lease:
         """With min_sum_size, an update at a gateway that the lease has left may find no sum."""
         if self._context.has_min_sum_size:
             return bulk_address in (self._bulk_address, self._resume_address)
+        return self._is_allowed_address(bulk_address)
+
+    def _is_allowed_address(self, bulk_address: str) -> bool:
         return not self._context.requires_gateway or bool(split_gateway_address(bulk_address)[0])
 
     def _is_earlier_release(self, bulk_address: str) -> bool:

@@ -28,7 +28,8 @@ class Redelivery:
 
     `connected` is set while the box has a control connection, which implies a leader. get_deadline
     returns the lease's, a time.monotonic() value. resend_update takes the failed worker's address.
-    Without `outages`, the wait does not extend the deadline.
+    Without `outages`, the wait does not extend the deadline. is_allowed_address returns whether the
+    box may still contact a worker.
     """
 
     def __init__(
@@ -37,11 +38,13 @@ class Redelivery:
         get_deadline: Callable[[], float],
         outages: OutageTimer | None,
         resend_update: Callable[[str], Awaitable[CompletedUpload]],
+        is_allowed_address: Callable[[str], bool],
     ) -> None:
         self._connected = connected
         self._get_deadline = get_deadline
         self._outages = outages
         self._resend_update = resend_update
+        self._is_allowed_address = is_allowed_address
         self._resend_count = 0
 
     async def wait_for_answer(self, upload: CompletedUpload) -> Receipt | Rejection | None:
@@ -80,6 +83,8 @@ class Redelivery:
         while True:
             await self._connected.wait()
             await asyncio.sleep(random.uniform(0.5, 1.0) * delay.advance())
+            if not self._is_allowed_address(upload.address):
+                return None
             try:
                 return await upload.query_worker()
             except LomaraError as error:
