@@ -100,5 +100,6 @@ The testers, all models, had no time for these. None was repeated with a control
 - With a leader and its standby both paused, a passive follower loaded only after `max_failover_seconds`, and no version appeared for 25 s. A paused process still listens, so its report stays valid.
 - A cell's coordinator that was stopping once logged "Task was destroyed but it is pending" for an HTTP handler, as an error. It had no other effect.
 - In one of five runs with two cells, returning boxes and a killed leader, a node logged a traceback. That log was not kept, and every receipt was in exactly one manifest.
+- The stall that [16.126](bugs/bug-16.126-query-of-a-forbidden-node.md) leaves is common: when a site of three boxes got its first gateway with `min_sum_size = 3`, two to four of six tasks published no further version, in each of four runs. Before that fix, four to six did not.
 
 [open-bugs.md](open-bugs.md) lists the confirmed bugs.

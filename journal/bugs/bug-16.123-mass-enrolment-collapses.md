@@ -6,4 +6,4 @@
 - **Fix:** A follower passes at most 64 actions of one flow to the leader at once, as it does 32 reads. Others wait for up to 3 s, and then get `overloaded`.
 - **Test:** `api/test_action_limit.py`.
 - **Real run:** 8,000 enrolments took 64 s, with the leader killed midway, and the leader used under 70% of its core.
-- **Cost:** A tenant with over 64 actions at one follower of a stalled leader is refused after 3 s instead of 8. The limit is for each flow, so boxes of many sites that renew at once can still need more connections; that was not run.
+- **Cost:** A tenant with over 64 actions at one follower of a stalled leader is refused after 3 s instead of 8. The limit is for each flow, so boxes of many sites that renew at once can still need more connections: see [16.129](bug-16.129-renewals-of-many-sites.md).

@@ -1,12 +1,17 @@
 """A burst of actions needs a bounded number of a follower's connections to the leader."""
 
 import asyncio
+from functools import partial
+
+import pytest
+from support.enrolment import KEY, SIGNING, create_token, enrol_box
 
 from lomara.coordinator.api import pacing
 from lomara.coordinator.api.forwarding import LeaderForwarder
 from lomara.protocol import routes
 from lomara.protocol.enrolment import decode_site_token
 from lomara.security.certificates import create_private_key, create_signing_request
+from lomara.security.credentials import Credentials
 
 
 async def test_surplus_enrolments_are_refused_without_reaching_the_leader(api_cluster, monkeypatch):
@@ -38,3 +43,41 @@ async def test_surplus_enrolments_are_refused_without_reaching_the_leader(api_cl
     may_answer.set()
     assert [(await reply).code for reply in replies] == ["ok"] * 3
     assert len(forwarded_bodies) == 3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="16.129: the limit is for each flow")
+async def test_renewals_of_many_sites_share_the_limit(api_cluster, monkeypatch, tmp_path):
+    box_credentials = []
+    for site in ("north", "south", "east"):
+        token = await create_token(api_cluster, site)
+        reply = await enrol_box(api_cluster, token, f"{site}-box")
+        box_credentials.append(credentials := Credentials(tmp_path / site))
+        credentials.save(token.authority, reply.json["certificate"], KEY)
+    monkeypatch.setattr(pacing, "MAX_FORWARDED_ACTION_COUNT", 1)
+    monkeypatch.setattr(pacing, "MAX_ACTION_WAIT_SECONDS", 0.01)
+    run_operation = LeaderForwarder.run_operation
+    may_answer, is_decided, forwarded_sites = asyncio.Event(), asyncio.Event(), set()
+
+    async def delay_renewal(self, envelope):
+        if envelope.operation == routes.RENEW_CERTIFICATE.name:
+            forwarded_sites.add(envelope.identity.scope)
+            if len(forwarded_sites) == len(box_credentials):
+                is_decided.set()
+            await may_answer.wait()
+        return await run_operation(self, envelope)
+
+    async def renew_certificate(credentials):
+        call = partial(api_cluster.call, routes.RENEW_CERTIFICATE, SIGNING, credentials, node)
+        while (await call()).code in ("no_quorum", "unavailable"):
+            await asyncio.sleep(0.05)
+        is_decided.set()
+
+    monkeypatch.setattr(LeaderForwarder, "run_operation", delay_renewal)
+    node = next(name for name in api_cluster.drivers if name != api_cluster.leader)
+    renewals = asyncio.gather(*map(renew_certificate, box_credentials))
+    await is_decided.wait()
+    forwarded_count = len(forwarded_sites)
+    may_answer.set()
+    await renewals
+
+    assert forwarded_count < len(box_credentials)
