@@ -3,7 +3,6 @@
 import asyncio
 from functools import partial
 
-import pytest
 from support.enrolment import KEY, SIGNING, create_token, enrol_box
 
 from lomara.coordinator.api import pacing
@@ -45,7 +44,6 @@ async def test_surplus_enrolments_are_refused_without_reaching_the_leader(api_cl
     assert len(forwarded_bodies) == 3
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="16.129: the limit is for each flow")
 async def test_renewals_of_many_sites_share_the_limit(api_cluster, monkeypatch, tmp_path):
     box_credentials = []
     for site in ("north", "south", "east"):

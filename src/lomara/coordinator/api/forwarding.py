@@ -190,7 +190,7 @@ class LeaderForwarder:
     def _limit_requests(self, envelope: Envelope) -> contextlib.AbstractAsyncContextManager[None]:
         """A read without an identity is the coordinator's own, and may be part of an action."""
         if envelope.operation in self._actions and not self._driver.is_leader:
-            return self._action_limiter.admit_action(self._get_flow(envelope))
+            return self._action_limiter.admit_action(envelope.identity)
         if envelope.identity and (flow := self._get_flow(envelope)).priority is Priority.READS:
             return self.read_limiter.admit_read(flow)
         return contextlib.nullcontext()

@@ -71,7 +71,13 @@ class ActionLimiter:
     def __init__(self) -> None:
         self._semaphores: WeakValueDictionary[Flow, asyncio.Semaphore] = WeakValueDictionary()
 
-    def admit_action(self, flow: Flow) -> contextlib.AbstractAsyncContextManager[None]:
+    def admit_action(
+        self, identity: Identity | None
+    ) -> contextlib.AbstractAsyncContextManager[None]:
+        """Boxes of all sites share one limit, because a whole fleet's renewals come together."""
+        flow = create_flow(Priority.COMMANDS, identity)
+        if identity is not None and identity.role == "box":
+            flow = Flow(Priority.COMMANDS, "boxes")
         lock = self._semaphores.setdefault(flow, asyncio.Semaphore(MAX_FORWARDED_ACTION_COUNT))
         return _hold_lock(lock, MAX_ACTION_WAIT_SECONDS, lambda: _create_action_timeout_error(flow))
 
