@@ -25,7 +25,6 @@ and "Proof" that the journal shows two cases that no rule can tell apart, or a b
 | 16.76 | Sites that enrol later exceed the limit on stored arrays | `api/test_stored_arrays.py::test_sites_that_enrol_later_cannot_exceed_the_limit` | On paper |
 | 16.112 | An agent of the first release empties `state_directory` | None; it needs that agent | On paper |
 | 16.128 | With cells, a burst of tasks with a large `config` pauses receipts | `cells/test_pending_changes.py::test_definition_has_the_config_once` | No |
-| 16.129 | A burst of renewals from many sites delays every command | `api/test_action_limit.py::test_renewals_of_many_sites_share_the_limit` | No |
 | 7.89 | Rounds exceed `target_updates` | `scheduling/test_share.py::test_max_leases_keeps_rounds_near_target_updates` | Yes |
 | 7.122 | A hung dataset inside the lease's own stops bundles | `agent/test_file_faults.py::test_bundle_trains_while_another_dataset_hangs` | Yes, for datasets elsewhere |
 | 7.133 | `target_updates` costs a share | `scheduling/test_early_seals.py::test_surplus_of_a_task_with_target_updates_yields_to_another_share` | Yes |
