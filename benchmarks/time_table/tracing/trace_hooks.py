@@ -215,7 +215,7 @@ def install_aggregator_hooks(output: TextIO) -> None:
             "sum_count": len(inputs.sums),
         }
 
-    def describe_repair(blobs, blob, progress_seconds=None):
+    def describe_repair(blobs, blob, progress_seconds=None, derive=None):
         return {"size": blob.size}
 
     trace_span(output, TransferService, "_handle_request", "request", describe_request)
