@@ -14,8 +14,8 @@ and "Proof" that the journal shows two cases that no rule can tell apart, or a b
 | K45 | With a few contended boxes in each cell, tasks can miss the share | `scheduling/test_small_cells.py::test_synchronous_tasks_that_compete_for_forty_boxes_keep_their_shares` | Yes |
 | 4.4 | One aggregation exceeds the memory budget | `aggregator/test_rounds.py::test_one_aggregation_fits_the_memory_budget` | Yes |
 | 4.11 | A late box has no partners | `core/test_min_sum_size.py::test_last_box_has_partners_after_a_slow_box_of_another_site_vanishes` | Proof |
-| 9.11 | At full size on 2 Gbit/s, a version just after a zone's loss is 11.5 s late, and one etcd election is unexplained | None; it needs [separate machines](full-size-after.md) | Yes |
-| 9.12 | With 300,000 boxes, a version can be 11.5 s late, and replicas that catch up nearly saturate etcd, which may have caused one election | None; it needs [separate machines](full-size-final.md) | Yes, for the lag; no, for etcd |
+| 9.11 | At full size on 2 Gbit/s, after a zone's loss, a stalled fsync causes an etcd election, and a version was 9.1 and 11.5 s late in two runs | None; it needs [separate machines](full-size-release.md) | Yes, for the lag; no, for the disk |
+| 9.12 | With 300,000 boxes on five coordinators, a version can be 11.5 s late when all tasks are paused. Replicas that catch up nearly saturate etcd, which may have caused one election | None; it needs [separate machines](full-size-final.md) | Yes, for the lag; no, for etcd |
 | 13.15 | Short rounds drop a pooled site's updates | `deterministic/test_short_pooled_rounds.py::test_every_update_finds_partners` | Yes |
 | 16.14 | A small pooled sum shows its updates of integer tensors | `gateway/test_rounded_sums.py::test_sum_does_not_show_the_members_of_a_model_with_few_steps` | Proof |
 | 16.24 | Small slices get no finer step if 256 of them do not change | `aggregation/test_slice_scales.py::test_small_columns_keep_their_signal_among_inactive_ones` | Yes |
