@@ -143,6 +143,7 @@ A file describes the commit that it names, and [the docs](../docs/architecture.m
 ## Checks and measurements
 
 - [The independent check](independent-check.md)
+- [The last independent check](final-check.md)
 - [A differential test for pairs of features](differential-test.md)
 - [Command sequences](command-sequences.md)
 - [Site selection, pooled statistics and forks](study-statistics.md)
