@@ -20,6 +20,8 @@ The checker is an earlier tester's, extended to private, frozen, local and elast
 | That seed with a longer client timeout | 23 | 39 | 792 | 198 | Passed |
 | `min_sum_size = 3`, mostly local and frozen tensors | 21 | 27 | 780 | 145 | Passed |
 
+One change to the source followed, the fix of 16.129. Another tester, a model, repeated the check on `096dcbb7` with two runs, of two cells and of five nodes. Both passed, with 52 faults, 1,278 receipts and 269 recomputed versions.
+
 ## The share
 
 `lomara bench faults` ran with `--fault` for `kill`, `pause`, `partition`, `wipe` and `rollback` of the `leader` and a `follower`. It kept its five other promises in each run.

@@ -102,4 +102,5 @@ The testers, all models, had no time for these. None was repeated with a control
 - In one of five runs with two cells, returning boxes and a killed leader, a node logged a traceback. That log was not kept, and every receipt was in exactly one manifest.
 - The stall that [16.126](bugs/bug-16.126-query-of-a-forbidden-node.md) leaves is common: when a site of three boxes got its first gateway with `min_sum_size = 3`, two to four of six tasks published no further version, in each of four runs. Before that fix, four to six did not.
 
+[The last independent check](final-check.md#finds) has further leads.
 [open-bugs.md](open-bugs.md) lists the confirmed bugs.

@@ -7,7 +7,9 @@ product now refuses it, or expect the [outlier rule](outliers.md) that [limits i
 The reports of 2.9, 2.10, 2.11 and 2.30 also name tests that were deleted with that rule.
 
 The cases developer, a model, ran most of the scripts at `17d5beb4`, and compared each one that could not decide with the project's tests.
-About 30 scripts of sections 1 to 5, and five of section 9 that need eight cores, were not run, so the table may be incomplete.
+The lead, a model, ran all 254 distinct scripts at `1be40c1a`, on a saturated machine. 232 did not show their bug, 20 could not decide, and two showed: 2.10's replaced rule and the open 4.4.
+Three of the 20 had lost a race in their set-up (2.23, 4.8 and a renewal at an agent's start), and passed on quieter cores. 4.4 is near its threshold: a repetition passed, and one at `cc944416` failed.
+One of the 20 is not in the table: a script of 3.13 stops at the refusal of a revocation that no majority can save, which is that bug's fix.
 Updating the scripts instead would have left the checks outside CI, at one to three minutes each.
 
 ## Mapping

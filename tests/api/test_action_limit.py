@@ -66,9 +66,12 @@ async def test_renewals_of_many_sites_share_the_limit(api_cluster, monkeypatch, 
 
     async def renew_certificate(credentials):
         call = partial(api_cluster.call, routes.RENEW_CERTIFICATE, SIGNING, credentials, node)
-        while (await call()).code in ("no_quorum", "unavailable"):
-            await asyncio.sleep(0.05)
-        is_decided.set()
+        try:
+            while (code := (await call()).code) in ("no_quorum", "unavailable"):
+                await asyncio.sleep(0.05)
+            return code
+        finally:
+            is_decided.set()
 
     monkeypatch.setattr(LeaderForwarder, "run_operation", delay_renewal)
     node = next(name for name in api_cluster.drivers if name != api_cluster.leader)
@@ -76,6 +79,5 @@ async def test_renewals_of_many_sites_share_the_limit(api_cluster, monkeypatch, 
     await is_decided.wait()
     forwarded_count = len(forwarded_sites)
     may_answer.set()
-    await renewals
-
+    assert set(await renewals) == {"ok", "overloaded"}
     assert forwarded_count < len(box_credentials)
