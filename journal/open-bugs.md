@@ -23,7 +23,7 @@ and "Proof" that the journal shows two cases that no rule can tell apart, or a b
 | 16.43 | A keyframe zeroes deviations that are scattered among weights | `aggregation/test_tensor_scales.py::test_keyframe_keeps_a_single_deviation_among_weights` | Proof |
 | 16.81 | About 2,000 running tasks with many reads cost other tenants' receipts | `leadership/test_many_tasks.py::test_plan_executes_few_lines_for_a_task_without_boxes` | Yes |
 | 16.76 | Sites that enrol later exceed the limit on stored arrays | `api/test_stored_arrays.py::test_sites_that_enrol_later_cannot_exceed_the_limit` | On paper |
-| 16.112 | An agent of 0.1.0's first or second release empties `state_directory` | None; it needs that agent | On paper |
+| 16.112 | An agent of 0.1.0's first or second release empties `state_directory` | `core/test_evaluation_record.py::test_box_without_features_is_leased_no_version_below_one_that_it_trained` | Yes, one prototype |
 | 16.128 | With cells, a burst of tasks with a large `config` pauses receipts | `cells/test_pending_changes.py::test_definition_has_the_config_once` | No |
 | 7.89 | Rounds exceed `target_updates` | `scheduling/test_share.py::test_max_leases_keeps_rounds_near_target_updates` | Yes |
 | 7.122 | A hung dataset inside the lease's own stops bundles | `agent/test_file_faults.py::test_bundle_trains_while_another_dataset_hangs` | Yes, for datasets elsewhere |

@@ -402,3 +402,18 @@ def test_box_that_has_rows_again_also_evaluates_the_best_version():
     scenario.publish_versions(1)
 
     assert get_outcome(scenario) == (0, [], False)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="16.112: a backlog goes to any box")
+def test_box_without_features_is_leased_no_version_below_one_that_it_trained():
+    """An agent of 0.1.0's second release declares none, and then empties its state_directory."""
+    scenario = PanelScenario("a0", evaluation_box_count=1)
+    scenario.run_evaluations()
+    scenario.busy_boxes.add("a0")
+    publish_quickly(scenario, 3)  # The last round trains version 2.
+    scenario.busy_boxes.clear()
+    scenario.evaluations.clear()
+
+    scenario.run_evaluations()
+
+    assert [version for _, version in scenario.evaluations if version < 2] == []
